@@ -15,4 +15,4 @@ Two named boxes that were kept cut off could also have saved an order for a late
 
 Orders, ballots and links keep their bytes. Boxes try a ballot without substitutes first, so that nobody is pinned needlessly. Kernel tests and the simulator cover these rules, and the model does not.
 
-We first kept the pins by the order's era. In the simulator a pinned box then refused a new order for the same era, and it alone had the copy (seed 297, with amendments). They now bind only an order that names all whom the first did.
+We first kept the pins by the order's era. In the simulator a pinned box then refused a new order for the same era, and it alone had the copy (seed 297, with amendments). They now bind only an order that names all whom the first did. And a ballot that the chip refuses pins nobody (seed 118, on TPMs).

@@ -141,7 +141,7 @@ impl World {
             .count()
     }
 
-    /// One signing must be enough, unless a majority restarts. That is how a rollback looks, so then one more must be.
+    /// One signing must be enough, unless too few of those that it names still run and have a say. That is how a rollback looks, so then one more must be.
     pub fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
         let (is_owed, shown) = (self.reopen() && owed, self.sound_statuses());
         if is_owed && self.charter.tpm.is_none() && self.dice.chance(0.3) {
@@ -213,7 +213,12 @@ impl World {
             .sample(self.running().iter().map(|it| it.machine), count);
         victims.iter().for_each(|index| self.kill(*index));
         victims.iter().try_for_each(|index| self.start(*index))?;
-        if count <= self.plan.minority() {
+        let statuses = self.statuses();
+        let is_named = |it: &&Status| {
+            signed.order.incarnations.contains(&it.incarnation)
+                && self.amendments.latest.counts(it.incarnation.tenure())
+        };
+        if statuses.iter().filter(is_named).count() >= self.plan.majority() {
             // As `order submit` does.
             for _ in 0..5 {
                 self.run_for(millis(200))?;

@@ -399,7 +399,6 @@ impl<H: Host> Vault<H> {
             return;
         }
         if self.may_accept(&ballot) && matches!(self.reopener.phase, Phase::Promised(_)) {
-            self.pin_substitutes(&ballot);
             self.reopener.job = Some(Job::Accept(ballot.clone().into()));
         } else if ballot.warrant != Warrant::Served || !has_carried {
             return;
@@ -441,11 +440,11 @@ impl<H: Host> Vault<H> {
 
     /// Substitutes may serve with no word to this box, and then be put back. So under that order it accepts no others in
     /// those seats, and any later majority includes one that remembers.
-    fn pin_substitutes(&mut self, ballot: &Ballot) {
+    fn pin_substitutes(&mut self, ballot: Ballot) {
         if let Some(SignedOrder { order, .. }) = ballot.warrant.order()
             && !(ballot.incarnations.iter()).all(|it| order.incarnations.contains(it))
         {
-            self.reopener.pinned.push(ballot.clone());
+            self.reopener.pinned.push(ballot);
         }
     }
 
@@ -485,6 +484,10 @@ impl<H: Host> Vault<H> {
         {
             (opening.accepted).extend(verdict.ok().map(|it| (self.cx.me.seat(), it)));
             opening.announce(&mut self.cx);
+            if verdict.is_ok() {
+                let ballot = opening.ballot.clone();
+                self.pin_substitutes(ballot);
+            }
             self.reopener.refusal = verdict.err();
             (self.cx).notice(verdict.map_or_else(Notice::RefusedOrder, |_| Notice::Accepted(era)));
         }

@@ -291,6 +291,7 @@ fn a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_o
         scene.vault.promised(era);
         let jobs = scene.jobs_for(&[scene.ballot.clone()]);
         assert_eq!(jobs.iter().any(|it| matches!(it, Job::Accept(_))), accepts);
+        scene.vault.accepted(era, Ok(Signature([0; 64])));
     }
     (scene.ballot.era, scene.ballot.incarnations[2]) = (6, incarnation(2, 0, 2));
     if let Warrant::Order(anew) = &mut scene.ballot.warrant {
