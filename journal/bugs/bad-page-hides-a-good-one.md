@@ -9,7 +9,7 @@ An independent test found four ways, each on real processes with three boxes.
 | The first sector of a segment's last copy gave an error. All its accounts were lost. | The page was written anew only if it read as garbage. | It is now written anew in either case. |
 | A block with one spoiled page on every box, which its parity made up for, was gone after a start on full disks and a power cut. The vault never opened again. | The repair removed the file before it wrote the new one. | It goes through [the double-write buffer](../purging.md). |
 
-The simulator met the last one as well, in one seed, when its schedule happened to shift.
+The simulator met the last one as well, in one seed, when its schedule happened to shift. It found one more of the kind, in `a_shrink_waits_while_the_boxes_that_stay_mend_their_disks`: a peer's page was written over one whose read error had passed, where a power cut could tear it. A page that has the same bytes is now left alone.
 
 A merge still removes a damaged file that has its output's name. It has sound inputs then, so that loses a page only if one of those turns out to be damaged in the same place. We did not show that.
 

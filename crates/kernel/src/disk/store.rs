@@ -205,9 +205,16 @@ impl<D: Disk> StoreWorker<D> {
             .is_ok_and(|it| it.iter().all(|byte| *byte == 0));
         // A page that has only failed to be read may be the last good copy, and the peer's a spoiled one.
         let judge = (!is_blank).then(|| Segment::judge_of_pages(&self.disk, &self.keys, name));
+        // It may be readable by now, and a power cut could tear it. One of another layout must be replaced though it opens.
+        let own = own.unwrap_or_default();
+        let own_at = |at: u64| {
+            own.chunks(PAGE)
+                .nth((at - page) as usize)
+                .unwrap_or_default()
+        };
         match judge.flatten() {
             Some(opens) => (bytes.chunks(PAGE).zip(page..))
-                .filter(|(bytes, page)| opens(*page, bytes))
+                .filter(|(bytes, page)| opens(*page, bytes) && own_at(*page) != *bytes)
                 .try_for_each(|(bytes, page)| self.disk.write(&file, page * PAGE as u64, bytes)),
             None => self.disk.write(&file, offset, bytes),
         }
