@@ -12,3 +12,5 @@ That gets nobody denied for long, since [the date in the logs cannot jump](clock
 **Cost.** An unsure box whose clock is off the median opens each call twice, and leaves most to its peers. If half or more of the running clocks are wrong, and no majority of the seats agree, calls may be refused: to serve them would elsewhere be to take expired tokens.
 
 **Tests.** `a_bare_majority_serves_though_one_of_its_clocks_is_wrong`, `one_slow_clock_has_no_say_however_few_are_heard`, `a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_future` and `clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure`.
+
+**Tickets.** CI then saw the first of those tests fail now and then, with a recovery that ended `unknown`. By reading, an unsure box with a fast clock took good tickets for expired, and said so. It now leaves those to its peers too.

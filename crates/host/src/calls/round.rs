@@ -106,7 +106,7 @@ impl Worker {
         zip(deliveries, Call::start_all(admitted))
     }
 
-    /// A denial is final. A box that is unsure of the time leaves it to another.
+    /// A denial is final, and so is the end of a ticket. A box that is unsure of the time leaves both to another.
     fn unseal_all(&self, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
         let give_up = || Err(Hint::GaveUp.into());
         let Some(time) = self.vault.admission.clock.now() else {
@@ -119,6 +119,7 @@ impl Worker {
         }
         let unless_unsure = |call: Result<Call, Ending>| match call {
             Err(ending) if !time.is_sure && ending.name == "denied" => give_up(),
+            Ok(call) if time.or_earlier.is_some() && call.caller.expired => give_up(),
             call => call,
         };
         opened.into_iter().map(unless_unsure).collect()
