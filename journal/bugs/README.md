@@ -308,7 +308,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A detour let one host speak for any seat](detours-speak-for-any-seat.md)
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
-- [A box on lossy links could take over from another](lossy-boxes-win-elections.md)
+- [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
 - [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md)
 - [On real distances, calls were refused with a majority up](refusals-with-a-majority.md)
 - [Two candidates split the vote twice, and calls were refused with a majority up](rivals-split-the-vote.md)

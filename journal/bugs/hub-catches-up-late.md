@@ -21,4 +21,4 @@ On this graph 2 of 300 seeds failed before, and none of 600 after.
 
 **Cost.** None beyond that wait.
 
-**Test.** `a_hub_that_catches_up_by_a_detour_serves_in_time` has 300 seeds. `three_connected_sites_serve_whatever_else_is_cut` leaves no graph out any more.
+**Test.** `a_hub_that_catches_up_by_a_detour_serves_in_time` passes in 2,300 seeds. `three_connected_sites_serve_whatever_else_is_cut` leaves no graph out any more.

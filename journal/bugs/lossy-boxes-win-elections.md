@@ -1,5 +1,7 @@
 # A box on lossy links could take over from another
 
+**Open in part.**
+
 **How it showed.** Seven boxes of 15, the leaders among them, lost 40% of their packets. A log then had no sound leader for over 10 s, in four episodes of nine, and calls ended `unknown` or `refused` though the other eight were well.
 An independent tester found it, while checking every promise. Nothing was lost.
 
@@ -42,3 +44,5 @@ On 15 real boxes, one of them 2 s late, a killed leader or site was replaced in 
 A leader that some boxes still hear is replaced up to 1.6 s later. A host that withholds its box's word can cause that too, but not after a death that closes links in only one or two sites. No rule can exclude every such win, since a lossy box may by chance lose nothing for as long as it is watched.
 
 **Tests.** `boxes_on_lossy_links_win_no_election` again demands none in its 16 seeds. `boxes_whose_links_have_just_begun_to_stall_win_no_election` has seven other seeds that failed, and `a_box_that_lags_delays_no_election` has the review's case. The tester's scene was not run again.
+
+**What is left.** With the full 20 s of stalls, lossy boxes still won in 3 of 984 further seeds: 360, 428 and 606. Those were not traced. `boxes_on_lossy_links_win_no_election_in_many_more_seeds` is expected to fail, and takes too long for CI.

@@ -444,6 +444,16 @@ pub mod tests {
         assert_eq!(elections_won_on_lossy_links(), 0);
     }
 
+    #[test]
+    #[ignore = "takes minutes"]
+    #[should_panic(expected = "known issue")]
+    fn boxes_on_lossy_links_win_no_election_in_many_more_seeds() {
+        let won = (16..1000)
+            .into_par_iter()
+            .filter(|it| elections_won_in(*it) > 0);
+        assert_eq!(won.collect::<Vec<u64>>(), Vec::<u64>::new(), "known issue");
+    }
+
     /// No grade shows yet whose links are bad.
     #[test]
     #[ignore = "slow"]

@@ -114,5 +114,7 @@ fn a_hub_that_catches_up_by_a_detour_serves_in_time() {
     let (from, to) = ([0, 0, 1, 1, 2, 3, 3, 4], [1, 3, 2, 4, 1, 0, 2, 0]);
     let cuts = Cuts(from.into_iter().zip(to).map(|(a, b)| bit(a, b)).sum());
     let assert_serves = |seed| assert_eq!(cuts.try_out(seed, 1, false), Ok(()), "seed {seed}");
-    (0..300).into_par_iter().for_each(assert_serves);
+    let own = u64::from(cuts.0);
+    let seeds = (0..300).into_par_iter().chain(own..own + 2000);
+    seeds.for_each(assert_serves);
 }
