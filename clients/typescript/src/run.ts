@@ -63,7 +63,11 @@ export class Run {
     // A write asks whatever the version, since its own name is about to take the other's place.
     if (name === "recover") this.#cleared = it?.floor ?? 0;
     if (name === "change" && !this.#isRepeat) this.session.checkScope("change");
-    if ((name === "enroll" || name === "repair") && !this.#isRepeat) this.session.checkPepper();
+    if ((name === "enroll" || name === "repair") && !this.#isRepeat) {
+      // A token for another job has no tag, and that is not what is wrong with it.
+      this.session.checkScope(name === "repair" ? "reset" : name);
+      this.session.checkPepper();
+    }
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
     return this.#isRepeat ? undefined : this.#recallTypo();

@@ -203,7 +203,14 @@ impl State {
         // A write will take over the bookmark's name, so it first asks what became of that one.
         let cleared = (self.memory.bookmark().map(|it| it.floor)).filter(|_| !writes);
         let may_begin = may_begin && (self.save.is_some() || !operation.replaces_the_password());
-        let needs_scope = operation.goal == Goal::ChangePassword && attempt.is_none();
+        let needed_scope: Option<fn(Scope) -> bool> = match operation.goal {
+            _ if attempt.is_some() => None,
+            Goal::ChangePassword => Some(Scope::may_change),
+            // A token for another job has no tag, and that is not what is wrong with it.
+            Goal::Enroll => Some(Scope::may_enroll),
+            Goal::Repair => Some(|it| it.may_open(Purpose::Reset)),
+            _ => None,
+        };
         let needs_tag =
             matches!(operation.goal, Goal::Repair | Goal::Enroll) && attempt.is_none() && may_begin;
         self.running = Some(Running {
@@ -225,7 +232,7 @@ impl State {
                 ..Retries::default()
             },
         });
-        if needs_scope && let Err(denial) = self.check_scope(Scope::may_change) {
+        if let Some(Err(denial)) = needed_scope.map(|it| self.check_scope(it)) {
             return Some(Ending::With(denial.into()));
         }
         if needs_tag && let Err(denial) = self.check_pepper() {
