@@ -62,7 +62,7 @@ def budgets(fleet):
     yield "an order with two signatures of three", order(fleet, "write-budget", "--writes", "0", signers=2), "refused"
     yield "an enrollment after it", ask(fleet, "enroll", account="di", key=KEY), "enrolled"
     yield "an order that leaves no writes", order(fleet, "write-budget", "--writes", "0"), "carried out"
-    yield "an enrollment, and whether it was stored", (ask(fleet, "enroll", account="ed", key=KEY), ask(fleet, "status", account="ed")), ("unknown", "no_account")
+    yield "an enrollment, and whether it was stored", (ask(fleet, "enroll", account="ed", key=KEY), ask(fleet, "status", account="ed")), ("refused", "no_account")
     yield "a recovery, an erasure and a deletion", [ask(fleet), ask(fleet, "erase", account="di"), ask(fleet, "delete", account="bo", password=None)], ["key", "erased", "locked"]
     yield "an order for more", order(fleet, "write-budget", "--writes", "1000"), "carried out"
 
@@ -93,7 +93,7 @@ def frequent_writers(fleet):
         return ask(fleet, "reset_password", account=account, key=KEY, password=None, new_password=PASSWORD)
 
     ask(fleet, "enroll", account="ivy", key=KEY)
-    yield "resets to the eighth version, four more, and the next", [reset("ivy") for _ in range(12)], ["changed"] * 11 + ["unknown"]
+    yield "resets to the eighth version, four more, and the next", [reset("ivy") for _ in range(12)], ["changed"] * 11 + ["refused"]
     others = [f"other-{n}" for n in range(25)]
     yield "other accounts' enrollments and resets", {(ask(fleet, "enroll", account=name, key=KEY), reset(name)) for name in others}, {("enrolled", "changed")}
     yield "the frequent writer's recovery", ask(fleet, account="ivy"), "key"

@@ -188,7 +188,7 @@ fn a_person_with_no_key_learns_which_of_two_changes_in_doubt_took_effect() {
     assert_eq!(
         [change_to("medlar-row-9"), typo].map(is_told),
         [true; 2],
-        "known issue: the bookmark has lost the first one's name"
+        "the bookmark has lost the first one's name"
     );
 }
 
