@@ -6,6 +6,8 @@
 
 **Fix.** A buffer that cannot be read stays, and a second one is used meanwhile. Each repair, reload and overwrite tries it again.
 
+A second independent test added a rotation. The page then counted as lost, its segment was resealed under a new name, and the buffer no longer fitted. So no segment is resealed while a buffer cannot be read, and the rotation waits.
+
 **Cost.** Two more attempts to open a file, for each of those. A late replay can undo a later blank in the same page, until the next start.
 
-**Test.** `a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later`.
+**Test.** `a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later`, and `no_segment_is_resealed_without_the_page_that_an_unread_buffer_has`.

@@ -165,6 +165,10 @@ impl<D: Disk> StoreWorker<D> {
                 Done::Merged(merged.map(Box::new))
             }
             Task::Purge(it) => Done::Purged(it.run(disk, keys, &HeadRules)?),
+            // An unread buffer may have the page that seems lost, and knows only the file's present name.
+            Task::Reseal(..) if Overwrite::finish(disk, log)?.contains(&false) => {
+                Done::Merged(None)
+            }
             Task::Reseal(it, epoch) => Done::Merged(it.reseal(disk, keys, epoch)?.map(Box::new)),
             Task::Glean(it) => Done::Gleaned(it.run(disk, keys, &HeadRules)),
             Task::Load(bridge) => {

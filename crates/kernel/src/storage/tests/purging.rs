@@ -4,6 +4,7 @@ use super::*;
 use crate::base::hardware::Disk;
 use crate::disk::distrust_the_cache;
 use crate::disk::purge::Purge;
+use crate::disk::store::Done;
 use crate::fixtures::{FailingDisk, TearingDisk};
 use crate::ledger::chain::Block;
 use crate::ledger::head::HeadRules;
@@ -185,8 +186,8 @@ fn a_call_that_reads_half_of_an_overwrite_fails_and_leaves_no_lasting_damage() {
     );
 }
 
-#[test]
-fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() {
+/// A power cut has torn a page in a purge, and the start could not read the buffer.
+fn with_an_unread_buffer() -> (Copy, FailingDisk) {
     let mut copy = Copy::of_scale(6, 64);
     copy.serve(200);
     let mut disk = TearingDisk::default();
@@ -197,6 +198,41 @@ fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() 
     disk.bad_sectors
         .retain(|(it, _)| it.starts_with("overwrites"));
     distrust_the_cache(&mut disk).unwrap();
+    (copy, disk)
+}
+
+/// See `journal/bugs/unread-buffer-is-dropped.md`.
+#[test]
+fn no_segment_is_resealed_without_the_page_that_an_unread_buffer_has() {
+    use crate::base::keyring::{Epoch, EpochKey, Keyring};
+    let (copy, disk) = with_an_unread_buffer();
+    let (key, mut keyring) = (EpochKey::new([1; 32]), Keyring::default());
+    let epoch = Epoch::of(1, &key);
+    keyring.keys.insert(epoch, key);
+    copy.keys.keyring.set(keyring);
+    let mut segments = copy.ledger.store.segments(Partition::ALL).into_iter();
+    let torn = segments
+        .find(|it| !it.damaged_pages(&disk).is_empty())
+        .unwrap();
+
+    let mut worker = StoreWorker::new(disk, copy.keys.clone());
+    for can_read in [false, true] {
+        worker.disk.bad_sectors.retain(|_| !can_read);
+        let done = worker.run(StoreJob(
+            copy.ledger.log(),
+            Task::Reseal(torn.clone(), epoch),
+        ));
+        let Ok(Done::Merged(resealed)) = done.1 else {
+            panic!("the reseal has failed");
+        };
+        assert!(resealed.is_none_or(|it| it.damaged_pages(&worker.disk).is_empty()));
+        assert_eq!(torn.damaged_pages(&worker.disk).is_empty(), can_read);
+    }
+}
+
+#[test]
+fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() {
+    let (mut copy, mut disk) = with_an_unread_buffer();
     let purge = Purge::begin(&mut copy.ledger, &Counters).unwrap();
     purge.run(&mut disk, &copy.keys, &Counters).unwrap();
 
