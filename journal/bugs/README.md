@@ -106,7 +106,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repair heard `changed`, and the record kept its wrong pepper](repair-counts-before-a-reset.md)
 - [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
 - [A serving fleet went over to an abandoned history by itself](renewal-returns-to-an-abandoned-history.md)
-- [Boxes of an abandoned history passed for ready](abandoned-boxes-pass-for-ready.md)
+- [Boxes of an abandoned history passed for ready](abandoned-boxes-pass-for-ready.md) \*
 
 ## Clients
 

@@ -6,6 +6,10 @@
 
 **Fix.** A box drops frames of another opening. If one comes from a leader that has a majority, the box halts, and says that its history was abandoned.
 
+An independent test of that fix had an old leader resume with an acknowledgement waiting for it. It seemed to have a majority, and halted a box of the serving history. So a box no longer halts while it is in close touch with its own leader.
+
 **Cost.** None.
+
+**Still open.** If the abandoned opening drew the higher term, a box whose disk is then emptied never gets ready, since its chip keeps those marks. It also refuses the next reopening. Give its seat a new chip. No fix has been tried, and there is no test.
 
 **Test.** `a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_majority`.

@@ -521,11 +521,10 @@ impl<H: Host> Vault<H> {
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
-                    if self.logs[usize::from(log)]
-                        .consensus
-                        .is_of_a_rival_opening(raft)
-                    {
-                        if raft.backed {
+                    let own = &self.logs[usize::from(log)].consensus;
+                    if own.is_of_a_rival_opening(raft) {
+                        // A leader that has just resumed seems backed, by the frames that waited for it.
+                        if raft.backed && own.touch(&self.cx, self.cx.now) > Touch::Close {
                             self.halt(&std::io::Error::other(FORKED));
                         }
                         return;

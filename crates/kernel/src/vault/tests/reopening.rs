@@ -228,7 +228,13 @@ fn a_box_of_a_rival_opening_does_not_keep_the_others_from_a_ballot() {
 fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_majority() {
     use crate::frames::{Kind, RaftFrame};
     let mut vault = Scene::new(NAMED).vault;
-    for (opening, backed, halts) in [(1, true, false), (2, false, false), (2, true, true)] {
+    for (opening, backed, after_s, halts) in [
+        (1, true, 0, false),
+        (2, true, 0, false),
+        (2, false, 1, false),
+        (2, true, 0, true),
+    ] {
+        vault.cx.now += std::time::Duration::from_secs(after_s);
         let frame = RaftFrame {
             era: 1,
             order: OrderId([opening; _]),
