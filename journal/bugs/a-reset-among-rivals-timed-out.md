@@ -51,6 +51,9 @@ Then 120 seeds that had not been looked at passed too. So did the scene itself, 
 
 **Test.** `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` has the seeds that failed. Each of the last three causes has its own: `slow_disks_everywhere_excuse_no_leader_whose_links_lag`, `resets_that_lose_a_race_end_with_the_winner_and_write_nothing` and `a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again`.
 
+**It came back** in 4 of the test's 200 seeds at `8e965a28`. The code of `afcb2554` passed those, and failed one of the next 300. Each time a reset lost to a change of password, and its second write then waited 3 s for lagging leaders to hand over.
+Our first guesses were wrong: without the new lane for worn accounts, the client's sooner probes and the wait before elections, three seeds still failed. A leader with a poor grade now hands over after 0.7 s, and not 1.5. All of 400 seeds then passed. The cost is a needless handover after some short stalls.
+
 **Still open.** `six_rival_changes_end_within_ten_commits` is expected to fail. On real processes with slow disks, four of six rivals ended `unknown`.
 
 **An attempt that failed.** Six rivals take 14 commits. We let every write follow the last one's settling, where now every other does. That gave 12, and would leave a recovery no moment at which the record is in force, so we took it back.

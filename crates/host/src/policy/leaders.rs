@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::context::Context;
 use super::costs::Grade;
-use super::tuning::{LINK_REPORT_TICKS, POOR_TICKS, SETTLE_TICKS};
+use super::tuning::{HANDOVER_TICKS, LINK_REPORT_TICKS, POOR_TICKS, SETTLE_TICKS};
 use super::words::Notice;
 use crate::kernel::charter::Charter;
 use crate::kernel::host::{Follower, Lead};
@@ -50,7 +50,7 @@ impl Leaders {
     pub fn heir(&mut self, cx: &mut Context, lead: &Lead) -> Option<Incarnation> {
         let log = lead.log;
         let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.preferred_site(log));
-        let stuck = self.poor_for > cx.ticks(POOR_TICKS) || lead.is_choked;
+        let stuck = self.poor_for > cx.ticks(HANDOVER_TICKS) || lead.is_choked;
         // Raft gives a handover up before a lagging link has brought the heir level. A new offer at once prolongs it.
         let content =
             !stuck && (cx.within(SETTLE_TICKS, self.last_handover) || at_home(cx.me.seat()));

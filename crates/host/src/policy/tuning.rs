@@ -54,7 +54,9 @@ pub const OVERDUE_TICKS: u32 = 10;
 pub const SILENCE_TICKS: u32 = OUTCOME_TICKS;
 /// Each grade allows half the median cost, and this much more. Smaller differences are not worth a handover.
 pub const MARGIN_TICKS: u32 = 4;
-/// A leader whose grade has been poor for this long hands its log over, and after twice as long steps down.
+/// A leader whose grade has been poor for this long hands its log over. A write's commits all wait for it meanwhile.
+pub const HANDOVER_TICKS: u32 = 35;
+/// After twice this long it steps down.
 pub const POOR_TICKS: u32 = 75;
 
 // Relays and the beat.
@@ -183,6 +185,7 @@ const _: () = {
 
     // An echo is held for up to one report's time, and the next comes one later.
     assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < POOR_TICKS);
+    assert!(LINK_REPORT_TICKS < HANDOVER_TICKS && HANDOVER_TICKS <= POOR_TICKS);
     assert!(SLOW_LINK_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
 
     // A follower leaves its relay before it counts as lagging.
