@@ -373,3 +373,11 @@ An independent review read every change to an existing test, and ran none. It fo
 | Four expected failures changed as they began to pass | The lossy election and the late hub had searched 1,000 and 2,000 seeds for a failure. Epoch 0 and a locked record had 60 s to go, and have 600. |
 | Four tests expect `refused` for a bad pass, and not `denied` | [That is the fix.](bugs/one-site-denies-an-errand.md) |
 | One slow clock no longer widens a box's doubt of the time | [That fix was undone.](bugs/unsure-box-serves-the-future.md) |
+
+Three checks changed after that review, each after a failing run. A tester read the first.
+
+| change | why |
+|---|---|
+| The simulator lets a sealed `Barred` clear a call (`922f2e82`) | Such a call is rightly `refused`. It is looser than it need be: it does not ask which share was barred. |
+| The simulator signs again once too few named stand-ins run (`9fe99e79`) | Its demand had been raised for a fix that was withdrawn. At `afcb2554` it always signed again. |
+| Two probes expect `refused` of a spent budget | They had the bug's answer, `unknown`. |

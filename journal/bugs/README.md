@@ -32,7 +32,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Boxes that each lacked another record mended none](different-missing-records.md)
 - [One failed read made a box remove a sound block](unread-block-is-removed.md)
 - [One spoiled page lost a whole segment, or closed the vault](one-spoiled-page.md)
-- [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md)
+- [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md) \*
 - [Small damage lost more than its own rows](bad-page-hides-a-good-one.md)
 - [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
 - [A locked record stayed in the files for two days](locked-record-lingers.md)
@@ -425,6 +425,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [The shipped configs put the admin ports on every address](admin-ports-on-every-address.md)
 - [Anyone on the path could take over a gateway's link](gateway-link-is-taken-over.md)
 - [A name with U+2028 deleted another person's key](line-separator-in-a-name.md)
+- [An exact order was drafted for seats that no ledger showed yet](exact-order-for-later-seats.md)
 - [The example services ended with their feed's reader](service-dies-with-its-reader.md)
 - [A seat was handed over or removed on the vote of a box that had just died](handover-beside-a-dying-box.md)
 - [Ordinary files were refused, with a misleading cause](ordinary-files-are-refused.md)

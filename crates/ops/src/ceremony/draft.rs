@@ -109,16 +109,16 @@ pub fn draft(
     let (copies, inexact) = terms(charter, &named, may_be_inexact)
         .or(all)
         .or_else(|why| check_forks(statuses).and(Err(why)))?;
-    // A log that is a step ahead of log 0 needs a majority of exact chips among its own seats.
-    let ahead = latest
-        .filter(|it| it.stepping.is_some())
-        .and_then(InForce::stepped);
+    // A log that is a step ahead of log 0 needs a majority of exact chips among its own seats. And boxes draft their
+    // ballots by the seats in their ledgers, though the step may have been committed.
+    let stepping = latest.filter(|it| it.stepping.is_some());
+    let ahead = stepping.and_then(InForce::stepped);
     let has_too_few = |it: &InForce| {
         let mut counted = sound_boxes(&it.charter, statuses);
         counted.retain(|seat, _| !it.changing_hands.contains(seat));
         terms(&it.charter, &counted, may_be_inexact).is_ok_and(|(_, inexact)| inexact)
     };
-    let inexact = inexact || ahead.iter().any(has_too_few);
+    let inexact = inexact || ahead.iter().chain(stepping).any(has_too_few);
     let furthest = statuses.iter().find(|status| status.era == followed);
     let rosters = statuses.iter().map(|status| &status.roster);
     Ok(Reopening {
