@@ -20,6 +20,10 @@ FAR_MS = 600
 TYPO = "not-the-password"
 
 
+class LacksAState(Exception):
+    """The release's power cuts did not leave a state that the tests need."""
+
+
 def key_of(words: str) -> str:
     return hashlib.sha256(words.encode()).hexdigest()
 
@@ -87,7 +91,9 @@ class Story:
             return max(fleet.spent(WRITES, box) for box in range(BOXES))
 
         before = writes()
-        who = ["--dir", fleet.folder, "--account", name, "--password-stdin"]
+        # A box that leads a lane would log the second step at once, and 0.2.0 would then finish the change by itself.
+        site = min(range(BOXES), key=fleet.each("leader").count)
+        who = ["--dir", fleet.folder, "--account", name, "--password-stdin", "--site", site, "--https-only"]
         with fleet.begun("change-password", *who, stdin=f"{old}\n{new}\n") as phone:
             assert phone.stdout
             line = next(line for line in phone.stdout if "--after" in line)
@@ -260,7 +266,8 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
         return is_open and sum(it["wrong_guesses"] for it in logs) == typos - 1
 
     assert keeps_tables(fleet) or any(fleet.home(0).glob("disk/segment-*")), "there is no segment"
-    assert sizes(BEHIND) < sizes(0), "no box is behind"
+    if sizes(BEHIND) >= sizes(0):
+        raise LacksAState("no box is behind")
     with fleet.powered(meanwhile=lambda: wait("a hold is untallied", lacks_one_tally)):
         wait("it is tallied", lambda: sum(fleet.each("wrong_guesses")) == typos)
         for box in range(BOXES) if keeps_tables(fleet) else []:
@@ -278,7 +285,8 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
         for name in ["early-unsettled"] * keeps_tables(fleet) + ["late-unsettled"]:
             entries = entries_for_status(fleet, name)
             print(f"A status took {entries} entries for {name}, and usually {usual}.")
-            assert entries > usual, f"{name} was settled"
+            if entries <= usual:
+                raise LacksAState(f"{name} was settled")
     return logs
 
 
@@ -298,6 +306,16 @@ def main() -> None:
         help="wait ten minutes, until the first locked accounts are closed",
     )
     args = parser.parse_args()
+    for _ in range(3):
+        try:
+            return make_and_prove(args)
+        except LacksAState as error:
+            print(f"Making another fleet, since {error}.")
+            shutil.rmtree(args.out)
+    make_and_prove(args)
+
+
+def make_and_prove(args: argparse.Namespace) -> None:
     out, chip = args.out.absolute(), "tpm" if args.tpm else "file"
     out.mkdir()
     folder = out / "test-fleet"
