@@ -36,7 +36,7 @@ impl World {
             return Ok(());
         };
         let locked = ACCOUNTS.filter(|it| home(it) == log).nth(3);
-        let has_tombstones = self.plan.format >= 6;
+        let has_tombstones = self.plan.format >= hushvault_kernel::formats::AFTER_0_2_0;
         let locked = locked.filter(|_| has_tombstones);
         let keeper = self.running()[0].machine;
         self.call_each(

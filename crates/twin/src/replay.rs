@@ -313,7 +313,7 @@ fn apply(
         for command in batch.commands {
             let is_overtaken = matches!(&command, Command::Rewrite(it)
                 if ledger.head_of(it.attempt.account).is_being_deleted())
-                && ledger.in_force().format >= 6;
+                && ledger.in_force().format >= crate::charter::formats::AFTER_0_2_0;
             let compared = match command.attempt() {
                 _ if is_overtaken => None,
                 Some(attempt) if would_match(ledger, keys, attempt) => {

@@ -10,6 +10,7 @@ use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
+use super::formats::AFTER_0_2_0;
 use crate::base::{PublicKey, Seat};
 use crate::charter::edition::Edition;
 use crate::charter::epochs::{Epochs, Rotation};
@@ -19,8 +20,7 @@ use crate::charter::releases::Approvals;
 use crate::charter::seating::{Step, Target};
 use crate::charter::{Charter, formats};
 
-/// From this format on, amendments expire. Logs rule by the next two as well, so only a new format may change them.
-const FORMAT_OF_DATES: u16 = 6;
+// Logs rule by the next two, so only a new format may change them.
 const STEPS_PER_DATE: u64 = 2048;
 /// In dates, and so 45 days. An amendment outlasts one monthly rotation, and not two.
 const LIFETIME: u32 = 54;
@@ -77,10 +77,6 @@ pub struct Inheritance {
     pub from: Predecessor,
     /// Until it is, any name may have a count there, and none enrolls here without its voucher.
     pub is_gone: bool,
-}
-
-impl Inheritance {
-    const FORMAT: u16 = 6;
 }
 
 impl Amendment {
@@ -271,7 +267,7 @@ impl InForce {
 
     /// A proposer could keep such an amendment from expiring.
     pub fn is_postdated(&self, amendment: &Amendment) -> bool {
-        self.format >= FORMAT_OF_DATES && amendment.nonce >> 16 > self.date()
+        self.format >= AFTER_0_2_0 && amendment.nonce >> 16 > self.date()
     }
 
     /// What would be in force after the amendment, whoever signs it.
@@ -282,7 +278,7 @@ impl InForce {
         if amendment.serial != self.serial() + 1 {
             return Err(OrderError::OutOfTurn(self.serial() + 1));
         }
-        if self.format >= FORMAT_OF_DATES && self.date() > (amendment.nonce >> 16) + LIFETIME {
+        if self.format >= AFTER_0_2_0 && self.date() > (amendment.nonce >> 16) + LIFETIME {
             return Err(OrderError::Expired);
         }
         if let Provision::NewChip { seat, chip } = &amendment.change
@@ -302,7 +298,7 @@ impl InForce {
             super::validate_readers(readers)?;
         }
         if let Provision::Predecessor(it) = &amendment.change
-            && (self.format < Inheritance::FORMAT
+            && (self.format < AFTER_0_2_0
                 || it.from.fleet == self.fleet
                 || PublicKey(it.from.root.0).is_anyones())
         {
@@ -310,7 +306,7 @@ impl InForce {
             return Err(super::BadCharter(why).into());
         }
         if let Provision::Successor { fleet } = amendment.change
-            && (self.format < Inheritance::FORMAT || fleet == self.fleet)
+            && (self.format < AFTER_0_2_0 || fleet == self.fleet)
         {
             let why = "a successor must be another fleet, and needs format 6";
             return Err(super::BadCharter(why).into());

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::amendment::{InForce, Tenure};
+use super::formats::AFTER_0_2_0;
 use super::{Charter, SeatHolder, distinct};
 use crate::base::{PublicKey, Seat};
 
@@ -92,7 +93,7 @@ impl Target {
             let is_known = in_force.is_held_by(*seat, chip) || in_force.may_take(*seat, chip);
             !is_known || *chip == SeatHolder::NOBODY.chip
         };
-        if in_force.format >= 6 {
+        if in_force.format >= AFTER_0_2_0 {
             self.check_returns(in_force)?;
         }
         let used = self.iter().find(is_used);

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use hushvault_protocol::bytes::encoded_size;
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Block, Opened, Restates};
@@ -15,6 +16,7 @@ use super::{Ledger, Standing};
 use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
+use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::Keys;
 use crate::segments::{Heads, Name, Partition, Plain, Record, Row, Segment};
 use crate::store::{Cut, Schedule, Sizes};
@@ -126,9 +128,9 @@ impl Ledger {
 
     pub(crate) fn end_entry(&mut self) {
         let mut events = self.feed.of_this_entry();
-        events.retain(|_| self.in_force.format >= 6);
+        events.retain(|_| self.in_force.format >= AFTER_0_2_0);
         // No merge writes events, so they count only enough to bound a block, at four times its usual size.
-        let for_events = encode(&events).len() / 4;
+        let for_events = encoded_size(&events) / 4;
         self.open.lanes.extend(events);
         self.feed.end_entry();
         let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
@@ -301,7 +303,7 @@ impl Ledger {
     pub(super) fn learn_block(&mut self, opened: Opened) {
         let Opened { block, notes } = opened;
         let (restates, mut rows) = (block.restates, block.rows());
-        if self.in_force.format >= 6 && !restates.window {
+        if self.in_force.format >= AFTER_0_2_0 && !restates.window {
             let after = self.tip.through.max(block.name.after);
             self.feed.learn(&notes.lanes, after, notes.tip.through);
         }

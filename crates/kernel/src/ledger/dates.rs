@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Committed, Ledger};
 use crate::base::tuning::DATE_STEP_S;
+use crate::charter::formats::AFTER_0_2_0;
 
 /// That issuer has signed that this time has come, in seconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,7 +41,7 @@ impl Ledger {
 
     pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) {
         // With coarse steps, a host can stop the date by restarting each box before it has earned one.
-        let step = if self.in_force.format < 6 {
+        let step = if self.in_force.format < AFTER_0_2_0 {
             DATE_STEP_S
         } else {
             1

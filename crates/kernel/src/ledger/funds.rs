@@ -9,6 +9,7 @@ use super::Ledger;
 use super::command::Command;
 use super::head::Head;
 use crate::charter::budget::Budget;
+use crate::charter::formats::AFTER_0_2_0;
 
 /// Rises with whatever can make room for an enrollment or a deletion: an amendment, or a refill of the deletions.
 /// It wraps, but not in the life of a ticket.
@@ -40,7 +41,7 @@ impl Ledger {
     pub(crate) fn funds(&self, of: Option<&Head>) -> Funds {
         let budgets = of.map_or(self.budgets(), |it| self.budgets_for(it));
         match of.map(|it| (!it.can_write(budgets), budgets.is_spent(Budget::Allowance))) {
-            _ if self.in_force.format < 6 => Funds::Unstated,
+            _ if self.in_force.format < AFTER_0_2_0 => Funds::Unstated,
             None => Funds::Round(self.round()),
             Some((false, false)) => Funds::Unstated,
             Some((for_a_record, to_erase)) => Funds::Lacking {

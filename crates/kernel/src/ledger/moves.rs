@@ -23,10 +23,8 @@ use super::tallies::Tallied;
 use super::{Committed, Ledger};
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
+use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{AccountHash, Lineage, TryId};
-
-/// The first format with [`Step::Discard`], and in which leaving may cost a deletion.
-pub(crate) const DISCARDS_FROM: u16 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Transit {
@@ -86,7 +84,7 @@ impl Ledger {
     /// Whether the step would end a name on the word of a token alone.
     pub(crate) fn ends_a_name(&self, step: &Step) -> bool {
         matches!(step, Step::Leave { .. })
-            && self.in_force.format >= DISCARDS_FROM
+            && self.in_force.format >= AFTER_0_2_0
             && match step.inherits_a_lock() {
                 true => self.inheritance().is_none(),
                 false => self.successor().is_none(),

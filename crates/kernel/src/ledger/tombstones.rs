@@ -13,6 +13,7 @@ use super::versions::DELETED;
 use super::{Committed, Ledger};
 use crate::base::encode;
 use crate::base::hardware::Position;
+use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{AccountHash, TryId};
 use crate::segments::{Key, Record, Row};
 use crate::store::Stored;
@@ -30,7 +31,7 @@ pub(crate) struct Tombstones {
 
 impl Ledger {
     pub(crate) fn keeps_tombstones(&self) -> bool {
-        self.in_force.format >= 6
+        self.in_force.format >= AFTER_0_2_0
     }
 
     /// For the rows that this command is about to drop.

@@ -9,6 +9,7 @@ use super::command::Command;
 use super::feed::Kind;
 use super::head::{Fact, Head};
 use super::rulings::NoRecord;
+use crate::charter::formats::AFTER_0_2_0;
 
 /// The events that an account's settling will make, as bits. A deletion may overtake a write whose caller has had its
 /// answer, and that write then counts as just before it.
@@ -39,7 +40,7 @@ impl Untold {
 
 impl Ledger {
     fn finishes_writes(&self) -> bool {
-        self.in_force.format >= 6
+        self.in_force.format >= AFTER_0_2_0
     }
 
     /// Whether it could take step 1, and this lane has no room for its row. An attempt is declined by itself.

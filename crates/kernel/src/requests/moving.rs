@@ -8,15 +8,13 @@ use hushvault_protocol::wire::{Answer, Hint, Objection};
 
 use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
+use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{Lineage, TryId};
 use crate::ledger::command::Command;
 use crate::ledger::head::Head;
-use crate::ledger::moves::{DISCARDS_FROM, Move, Step, Transit};
+use crate::ledger::moves::{Move, Step, Transit};
 use crate::ledger::record::Sealed;
 use crate::ledger::rulings::NoRecord;
-
-/// Until this format a token with no `scope` may leave, so that an upgrade stops no move that is under way.
-const MOVE_IS_STATED_FROM: u16 = 6;
 
 #[derive(Clone, Default)]
 pub struct Moving {
@@ -45,10 +43,11 @@ impl Moving {
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
         let format = scene.home().in_force().format;
         // No box can check where to. Only the account service knows whether this fleet has a successor at all.
-        if self.leaves_with_no_scope && format >= MOVE_IS_STATED_FROM {
+        // Release 0.2.0 lets such a token leave, and an upgrade must stop no move that is under way.
+        if self.leaves_with_no_scope && format >= AFTER_0_2_0 {
             return Answer::Denied(Denial::OutOfScope).into();
         }
-        let can_discard = format >= DISCARDS_FROM;
+        let can_discard = format >= AFTER_0_2_0;
         let named = (scene.home().inheritance())
             .map(|it| (scene.cx.keys.lineage(scene.account, &it.from), it.is_gone));
         // A fleet of 0.2.0 or of the lab may have a move under way that no order has named.

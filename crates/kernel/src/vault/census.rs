@@ -14,14 +14,12 @@ use super::Vault;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
 use crate::base::{LOGS, Seat};
+use crate::charter::formats::AFTER_0_2_0;
 use crate::charter::order::Incarnation;
 use crate::context::host::Host;
 use crate::frames::{Frame, Holding, Inventory, Moment, Service};
 use crate::operator::Wholeness;
 use crate::store::{Cause, Holes, Stock};
-
-/// Until this one is in force, a peer may run release 0.2.0, which sends no inventory.
-pub(super) const FORMAT_OF_INVENTORIES: u16 = 6;
 
 #[derive(Default)]
 pub(super) struct Census {
@@ -106,7 +104,7 @@ impl<H: Host> Vault<H> {
     }
 
     fn witnesses(&self, log: usize, holes: Holes) -> Witnesses {
-        let by_the_host = match self.in_force().format < FORMAT_OF_INVENTORIES {
+        let by_the_host = match self.in_force().format < AFTER_0_2_0 {
             true => self.cx.host.repairs(log).lacking_too,
             false => Default::default(),
         };
@@ -171,7 +169,7 @@ impl<H: Host> Vault<H> {
     }
 
     fn sends_no_inventory(&self, seat: Seat) -> bool {
-        self.in_force().format < FORMAT_OF_INVENTORIES
+        self.in_force().format < AFTER_0_2_0
             && self.cx.linked.contains(&seat)
             && !self.census.inventories.contains_key(&seat)
     }

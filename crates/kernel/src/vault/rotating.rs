@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use super::Vault;
-use super::census::FORMAT_OF_INVENTORIES;
 use crate::base::Seat;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{FOUNDING_EPOCH, LOST_KEY_TICKS, MAX_EPOCH_KEYS, SWITCH_TICKS};
 use crate::charter::amendment::CharterCommand;
 use crate::charter::epochs::Rotation;
+use crate::charter::formats::AFTER_0_2_0;
 use crate::context::host::Host;
 use crate::disk::journal::KeyJob;
 use crate::frames::Holding;
@@ -67,7 +67,7 @@ impl<H: Host> Vault<H> {
     /// upgrade ends first.
     fn should_leave_epoch_0(&self) -> bool {
         self.in_force().epochs.begun == Epoch::FOUNDING
-            && self.in_force().format >= FORMAT_OF_INVENTORIES
+            && self.in_force().format >= AFTER_0_2_0
             && self.cx.now >= self.begun.1 + FOUNDING_EPOCH
     }
 
