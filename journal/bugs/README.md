@@ -448,6 +448,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 ## Tests
 
 - [The README's test command failed on a fresh machine](readme-tests-need-other-crates.md)
+- [Distant sites were tested with timers that no release has](far-sites-had-longer-timers.md)
 - [A port that was just leased is in use](leased-ports-in-use.md)
 - [Two tests of forks could run for ever](crowd-misses-a-log.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)

@@ -27,6 +27,23 @@ async fn nine_wrong_tries_and_then_the_right_one_return_the_key() {
     assert_eq!(people.ask_one(recover(0))["result"], "locked");
 }
 
+/// A release has no `tick_ms`, so the distance that the manual allows must need none.
+#[tokio::test]
+#[ignore = "slow"]
+async fn with_the_timers_of_a_release_sites_350_ms_apart_serve_after_two_have_died() {
+    let rig = Rig::far_apart(350).await;
+    let config = hushvault_box::Config::load(&rig.folder().config(0)).unwrap();
+    assert_eq!(config.tick_ms, None);
+    let people = rig.people();
+    people.enroll(0..20);
+    people.mistype(0..20, 9);
+    for one in &rig.boxes()[..2] {
+        one.kill();
+    }
+    people.recover(0..20, 9, None);
+    people.mistype(0..20, 8);
+}
+
 /// That is longer than an election's usual timeout.
 #[tokio::test]
 #[ignore = "slow"]

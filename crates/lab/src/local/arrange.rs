@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use hushvault_box::Config;
 use hushvault_chip::files::create_private;
 use hushvault_kernel::Tuning;
+use hushvault_kernel::tuning::LONGEST_TRIP_TICKS;
 use hushvault_map::Map;
 use hushvault_protocol::fleet::Stretching;
 
@@ -21,7 +22,7 @@ use crate::tpm::{self, Emulator};
 
 /// How long the boxes of an earlier run may take to die.
 const DYING: Duration = Duration::from_secs(5);
-/// A round trip between sites takes at most this many ticks. A follower waits for 20 before it stands.
+/// Beyond the distance that a release allows, a round trip takes this many ticks. A follower waits for 20 before it stands.
 const MAX_TRIP_TICKS: u64 = 12;
 
 /// A folder that already holds a fleet keeps its boxes, its gateways and its stretching, whatever these say.
@@ -253,7 +254,8 @@ fn share_cores(config: Config, boxes: usize, cores: usize) -> Config {
 /// Every timeout is a number of ticks, and no election ends if a round trip outlasts its timeout.
 fn outlast(rtt_ms: u64, config: Config) -> Config {
     let usual = Tuning::USUAL.tick.as_millis() as u64;
-    let least = Some(rtt_ms.div_ceil(MAX_TRIP_TICKS)).filter(|it| *it > usual);
+    let is_too_far = rtt_ms > usual * u64::from(LONGEST_TRIP_TICKS);
+    let least = is_too_far.then(|| rtt_ms.div_ceil(MAX_TRIP_TICKS));
     Config {
         tick_ms: config.tick_ms.max(least),
         ..config
