@@ -143,7 +143,7 @@ pub struct Read {
     tip: Option<OldTip>,
     /// Those after the ledger's last entry that are known to be committed, and then the rest.
     entries: [Vec<Entry>; 2],
-    /// It ends at the last committed entry, and begins at `after`.
+    /// It ends at the last committed entry, and has no gap since `after`.
     history: Tip,
     after: Position,
 }
@@ -185,7 +185,7 @@ impl Read {
         } else {
             first
         };
-        let mut history = Tip::at(after);
+        let mut history = outline.history_through(after);
         let later = known.into_iter().chain([last]).filter(|at| *at > after);
         later.for_each(|at| history.advance(at));
         Ok(Self {

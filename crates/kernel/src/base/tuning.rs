@@ -305,6 +305,8 @@ pub(crate) const LEISURE_BACKLOG_PARTS: usize = 8;
 pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 /// A ledger can tell whether a file is of its own history for at least so many terms.
 pub(crate) const KEPT_TERMS: usize = 256;
+/// There it forgets with them where eras ended. So many would add 50 KB to each block.
+pub(crate) const KEPT_TERMS_IN_FORMAT_5: usize = 4096;
 /// Terms that are so near are of one opening. Two openings of one era come this near once in a million.
 pub(crate) const NEAR_TERMS: u64 = 1024;
 /// Terms of one era that are further apart are of two openings. A box would have to miss half a year of an election

@@ -107,7 +107,7 @@ impl Ledger {
         if step == schedule.steps {
             self.open.cuts.extend(schedule.sweep(&self.sizes, index));
             let oldest = schedule.sweeps_began[0].min(self.lanes_need_chain_after());
-            self.tip.forget_before(oldest);
+            self.tip.forget_before(oldest, self.in_force.format);
         }
     }
 

@@ -50,7 +50,8 @@ pub(super) enum OldFact {
     /// A test fleet's account, which takes a slot and has no record.
     Placeholder(AccountHash),
     Charged(AccountHash, u8),
-    Opened(#[expect(dead_code)] [Position; 2]),
+    /// An era's first entry, and the one before it.
+    Opened([Position; 2]),
     Skipped(AccountHash, Version),
     /// So many guesses, and so many refunds until the next.
     Refilled(u64, u64),

@@ -9,6 +9,7 @@ use hushvault_protocol::Version;
 use super::files::{CLOSED, OldFact, OldTip, blocks, record_file};
 use super::spill::{Item, Spill};
 use crate::base::hardware::{Disk, Position};
+use crate::charter::amendment::CharterCommand;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
@@ -33,6 +34,9 @@ pub(crate) struct Outline {
     /// The ledger keeps these accounts in memory. They include all that have changed after `since`, or within a window.
     pub named: BTreeSet<AccountHash>,
     pub since: Position,
+    /// The first and the last entry of each era, in order. An era that an inexact reopening ended has only its last,
+    /// since what comes before that may not be what the era committed.
+    landmarks: Vec<Position>,
     blocks: usize,
 }
 
@@ -41,7 +45,9 @@ impl Outline {
         let window = Sizes::of(&keys.founding().charter).window;
         let (mut through, mut since) = (Position::GENESIS, Position::GENESIS);
         let (mut recent, mut enrollments, mut count) = (VecDeque::new(), 0, 0);
+        let mut landmarks = Vec::new();
         for block in blocks(disk, keys, log, tip) {
+            (block.facts.iter()).for_each(|it| note_landmarks(&mut landmarks, it));
             let is_new =
                 |it: &&OldFact| matches!(it, OldFact::Enrolled(_) | OldFact::Placeholder(_));
             enrollments += block.facts.iter().filter(is_new).count() as u64;
@@ -60,8 +66,29 @@ impl Outline {
             enrollments,
             named: facts.filter_map(OldFact::account).collect(),
             since,
+            landmarks,
             blocks: count,
         }
+    }
+
+    /// For an entry of this log, no later than `through`.
+    pub fn history_through(&self, last: Position) -> Tip {
+        let mut tip = Tip::genesis();
+        let earlier = self.landmarks.iter().filter(|it| **it < last);
+        earlier.chain([&last]).for_each(|it| tip.skip_to(*it));
+        tip
+    }
+}
+
+fn note_landmarks(landmarks: &mut Vec<Position>, fact: &OldFact) {
+    match (fact, &mut landmarks[..]) {
+        (OldFact::Opened([first, before]), _) => landmarks.extend([before, first]),
+        (OldFact::Enacted(it), [.., first, last, _])
+            if matches!(it.1, CharterCommand::ReopenedInexactly(_)) =>
+        {
+            *first = *last
+        }
+        _ => {}
     }
 }
 

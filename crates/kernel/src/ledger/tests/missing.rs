@@ -1,11 +1,15 @@
 //! A record that was not in its slot when a peer converted its disk.
 
 use super::*;
+use crate::base::encode;
 use crate::base::hardware::{Disk, Position, first_term};
 use crate::fixtures::MemoryDisk;
+use crate::keys::TAG;
 use crate::ledger::chain::{Block, Opened};
 use crate::ledger::head::HeadRules;
+use crate::ledger::history::Tip;
 use crate::ledger::origin::Origin;
+use crate::ledger::released::Outline;
 use crate::segments::{self, Key, Row};
 use crate::storage::{Files, Storage};
 use crate::store::Cut;
@@ -66,19 +70,39 @@ fn a_young_segment_says_that_it_lacks_the_record() {
 
 /// A box that has the record, and has then loaded the ledger of a peer which is far ahead and lacks it.
 fn reloaded(disk: &mut MemoryDisk, terms_missed: u64) -> Ledgers {
+    reloaded_with(disk, terms_missed, |_, at| Tip::at(at))
+}
+
+/// `history` gives the peer's, through that entry.
+fn reloaded_with(
+    disk: &mut MemoryDisk,
+    terms_missed: u64,
+    history: impl Fn(&Ledgers, Position) -> Tip,
+) -> Ledgers {
     let mut own = Ledgers::new();
     let (home, keys) = (own.account.home(), own.keys.clone());
     let head = own.home().head_of(own.account).to_bytes();
+    own.logs[home].begin_next_era();
+    (0..3).for_each(|_| own.logs[home].begin_next_entry());
     own.logs[home].shed_everything(disk, &keys);
+    let last = own
+        .home()
+        .store
+        .segments(segments::Partition::ALL)
+        .remove(0);
+    disk.0.retain(|file, _| file == last.file());
     assert!(own.has_the_record(disk));
 
     let term = own.home().tip().through.term + 1 + terms_missed;
-    let index = 100_000;
-    let peer = Origin::new(&keys, home, Position { term, index }, 1);
+    let at = Position {
+        term,
+        index: 100_000,
+    };
+    let (peer, history) = (Origin::new(&keys, home, at, 1), history(&own, at));
     let row = Row::new(Key::of(own.account), &head, segments::Record::MISSING);
     peer.write_partition(disk, &keys, segments::Partition::ALL, &[row])
         .unwrap();
-    peer.write_block(disk, &keys, &mut Ledger::new(&keys, home))
+    peer.write_block_after(disk, &keys, &mut Ledger::new(&keys, home), (at, history))
         .unwrap();
     own.logs[home] = Ledger::load(home, disk, &keys);
     own.logs[home].begin_next_entry();
@@ -142,10 +166,62 @@ fn a_peers_record_is_folded_in_with_no_new_entry_unless_it_is_another_version() 
     }
 }
 
+/// The history that a conversion finds in a ledger file of release 0.1.0, whose earlier era ran between these entries.
+fn converted(own: &Ledgers, [first, last]: [Position; 2], is_exact: bool, at: Position) -> Tip {
+    const ENACTED: u8 = 7;
+    const OPENED: u8 = 13;
+    let (log, index) = (own.account.home(), last.index + 1);
+    let mut facts = vec![
+        encode(&(OPENED, first, Position::GENESIS)),
+        encode(&(OPENED, Position { index, ..at }, last)),
+    ];
+    let inexact = crate::charter::amendment::CharterCommand::ReopenedInexactly(at.era());
+    facts.extend((!is_exact).then(|| encode(&(ENACTED, index, inexact))));
+    let head = encode(&(at, [Position::GENESIS; LOGS], facts.len()));
+    let (mut sealed, mut nonce) = ([head, facts.concat(), vec![0; TAG]].concat(), [0; 12]);
+    nonce[8..].fill(log as u8);
+    own.keys.released_blocks.seal(nonce, &[0; TAG], &mut sealed);
+    let disk = &mut MemoryDisk::default();
+    *disk.file(&format!("ledger-{log}")) =
+        [&(sealed.len() as u32).to_le_bytes(), &sealed[..]].concat();
+    Outline::of(disk, &own.keys, log, None).history_through(at)
+}
+
 /// See `journal/bugs/long-absence-discards-a-copy.md`.
 #[test]
+fn a_box_that_has_missed_a_reopening_uses_its_own_copy_unless_that_may_have_been_undone() {
+    // The era's first term, and its last term and index, each counted from this box's last entry.
+    for (first, (term, index), is_exact, is_used) in [
+        (0, (0, 0), true, true),
+        (0, (5000, 9000), true, true),
+        (0, (0, 9000), false, true),
+        (0, (0, -1), true, false),
+        (0, (1, 0), true, false),
+        (0, (1, 9000), false, false),
+        (1, (5000, 9000), true, false),
+    ] {
+        let disk = &mut MemoryDisk::default();
+        let own = reloaded_with(disk, first_term(1), |own, at| {
+            let cut = own.home().store.segments(segments::Partition::ALL)[0]
+                .name()
+                .cut;
+            let first = Position {
+                term: cut.term + first,
+                index: 2,
+            };
+            let last = Position {
+                term: cut.term + term,
+                index: cut.index.strict_add_signed(index),
+            };
+            converted(own, [first, last], is_exact, at)
+        });
+        assert_eq!(own.has_the_record(disk), is_used, "{first} {term} {index}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
-fn a_box_that_has_missed_a_reopening_uses_its_own_copy() {
+fn it_does_so_too_if_release_0_2_0_has_converted_its_peers() {
     let disk = &mut MemoryDisk::default();
     let has_it = reloaded(disk, first_term(1)).has_the_record(disk);
     assert!(has_it, "known issue: it might be of another history");
