@@ -22,3 +22,13 @@ The same went for a record that was locked, deleted or replaced. No box would ha
 
 **Review.** An independent review read the fix and found no fault. A new segment begins from the last checkpoint that the store has synced and ends where the old one did, so it holds every copy that a chip could still accept.
 Its bases do not count towards a TPM's advance. A closed vault renews nothing. The journal is now a spare copy of a record for ten minutes only, as it already was under load.
+
+## A box that was cut off
+
+An independent review saw that only a box which *served* began a new journal. In the simulator, one that had lost its peers kept its journal for as long as that lasted.
+
+**Fix.** It needs only its own logs of this era. Such a renewal does not count as contact, so it changes nothing in how a TPM's writes are shared.
+
+**Cost.** A box that is cut off writes one small file every five minutes. One that has *restarted* into a closed vault still renews nothing: its journal is the copy that a reopening needs.
+
+**Test.** `a_box_that_is_cut_off_goes_on_renewing_its_journal_and_keeps_its_copy`.

@@ -39,6 +39,8 @@ struct Underway {
     era: u32,
     /// For each log, how many of its edits will be synced when the job is done.
     edits: [u64; LOGS],
+    /// A mere renewal does not show that the box is in touch.
+    has_edits: bool,
 }
 
 impl Journaling {
@@ -65,7 +67,9 @@ impl<H: Host> Vault<H> {
     pub(super) fn renew_journal_if_due(&mut self) {
         let newest = self.cx.keys.keyring().newest();
         let is_due = self.cx.now >= self.journal.next_renewal || newest > self.journal.epoch;
-        if is_due && self.serves() {
+        // It needs no peer for that.
+        let has_its_copy = |log: &Replica| log.consensus.view().has_this_era && log.is_usable();
+        if is_due && self.logs.iter().all(has_its_copy) {
             self.journal.epoch = newest;
             self.journal.next_renewal = self.cx.now + RENEWAL_TIME;
             self.journal.segment_is_old = true;
@@ -88,11 +92,11 @@ impl<H: Host> Vault<H> {
             .logs
             .iter()
             .filter_map(|log| log.consensus.sync_at(&self.cx))
-            .chain(self.journal.segment_is_old.then_some(self.cx.now))
-            .min();
-        wanted
+            .min()
+            .and_then(|at| self.shared_sync_at(at));
+        let renewal = self.journal.segment_is_old.then_some(self.cx.now);
+        (wanted.into_iter().chain(renewal).min())
             .filter(|_| free)
-            .and_then(|at| self.shared_sync_at(at))
             .map(|at| at.max(self.journal.next_sync))
     }
 
@@ -117,6 +121,7 @@ impl<H: Host> Vault<H> {
         let mut underway = Underway {
             era: self.era,
             edits: [0; LOGS],
+            has_edits: false,
         };
         let job = if std::mem::take(&mut self.journal.must_survey) {
             Job::Survey
@@ -135,6 +140,7 @@ impl<H: Host> Vault<H> {
                 .logs
                 .each_mut()
                 .map(|log| log.consensus.take_edits(&mut edits));
+            underway.has_edits = !edits.is_empty();
             let mut next_segment = Vec::new();
             if std::mem::take(&mut self.journal.segment_is_old) || self.journal.segment_is_full {
                 next_segment.extend(
@@ -202,7 +208,9 @@ impl<H: Host> Vault<H> {
                 segment_bytes,
                 advances,
             } => {
-                self.note_wear(advances);
+                if job.has_edits || advances > 0 {
+                    self.note_wear(advances);
+                }
                 self.journal.fell_short = false;
                 // Boxes differ in how long their segments are, so that they do not all end one at once.
                 let room = self.cx.tuning.segment_bytes as u64;

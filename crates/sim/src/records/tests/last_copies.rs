@@ -110,3 +110,30 @@ fn the_scrub_finds_damage_to_rows_that_memory_still_has() {
         Ok(())
     });
 }
+
+/// See `journal/bugs/journal-keeps-erased-records.md`.
+#[test]
+#[ignore = "slow"]
+fn a_box_that_is_cut_off_goes_on_renewing_its_journal_and_keeps_its_copy() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| it.tuning = Tuning::default());
+    let accounts = world.enroll_some().unwrap();
+    (1..3).for_each(|index| world.kill(index));
+    world.run_for(seconds(5)).unwrap();
+    let copies = |world: &World| says(world, 0).logs.map(|log| log.copy);
+    let before = copies(&world);
+    for _ in 0..2 {
+        let mut journal = world.machines[0].hardware.image();
+        journal.retain(|name, _| name.starts_with("journal"));
+        world.run_for(seconds(300)).unwrap();
+        let is_gone = |name: &String| world.machines[0].hardware.file(name).is_none();
+        assert!(!journal.is_empty() && journal.keys().all(is_gone));
+    }
+    world.kill(0);
+    world.start(0).unwrap();
+    assert_eq!(copies(&world), before);
+    world.cut_all_power();
+    world.start_and_order().unwrap();
+    (world.demand("the vault stays closed", World::all_ready)).unwrap();
+    let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Right), 0));
+    world.call_each(tries.collect(), true).unwrap();
+}
