@@ -31,4 +31,13 @@ While a store waits for room, its checks, listings and removals overtake the wri
 
 **Test.** `with_room_for_two_segments_merges_and_fetches_take_turns` covers the turns. A really full disk needs root, and was tried only by hand.
 
-**Still open.** An independent test restarted a box in the middle of a turn, with room for 1.6 segments. Another log took the turn, filled the disk beside the abandoned part, and waited for good. A box would have to resume that part first, or remove it, though it may have the last copy of a page. Neither has been tried, and there is no test.
+## A restart left a part in the way
+
+**How it showed.** An independent test restarted a box in the middle of a turn, with room for 1.6 segments. Another log took the turn, filled the disk beside the abandoned part, and waited for good.
+
+**Fix.** While it takes turns, a box removes each unfinished segment that has no turn. A part may have the last copy of a page, so it does that only while some peer's kernel says that it has no hole.
+We dropped resuming the part first: peers may have replaced that file, and a merge may come out under another name.
+
+**Cost.** That part is fetched or merged again. With no whole peer the box waits for room, and says so.
+
+**Test.** `a_box_that_is_short_of_room_removes_an_abandoned_part_unless_no_peer_is_whole`.

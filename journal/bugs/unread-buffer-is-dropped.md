@@ -8,6 +8,16 @@
 
 A second independent test added a rotation. The page then counted as lost, its segment was resealed under a new name, and the buffer no longer fitted. So no segment is resealed while a buffer cannot be read, and the rotation waits.
 
-**Cost.** Two more attempts to open a file, for each of those. A late replay can undo a later blank in the same page, until the next start.
+**Cost.** Two more attempts to open a file, for each of those.
 
 **Test.** `a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later`, and `no_segment_is_resealed_without_the_page_that_an_unread_buffer_has`.
+
+## The late replay brought locked records back
+
+An independent review saw that the buffer could undo blanks that had been made since, until the next start. A test of the store showed it.
+
+**Fix.** Only a start replays all of a buffer. Later, a page or block that opens is left alone. One that was torn is purged anew once it is mended.
+
+**Cost.** One more read for each page of such a buffer.
+
+**Test.** `a_buffer_that_is_read_late_brings_back_no_record_that_has_since_been_blanked`.

@@ -420,7 +420,7 @@ impl World {
         Ok(())
     }
 
-    fn install(&mut self, seat: Seat, generation: u8, hardware: Hardware) -> Checked {
+    pub fn install(&mut self, seat: Seat, generation: u8, hardware: Hardware) -> Checked {
         self.note("a seat got a new chip");
         for index in 0..self.machines.len() {
             if self.machines[index].seat == seat {

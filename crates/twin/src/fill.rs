@@ -120,7 +120,7 @@ impl Fill {
                 let name = origin.write_partition(disk, keys, partition, &old)?;
                 if let Some(&cut) = cuts.get(partition.number()) {
                     let (after, bytes) = (name.cut, young.iter().map(|it| it.bytes() as u64).sum());
-                    let mut out = Writer::create(disk, keys, Name { after, cut, ..name }, bytes)?;
+                    let mut out = Writer::create(keys, Name { after, cut, ..name }, bytes)?;
                     young.iter().try_for_each(|row| out.push(disk, row))?;
                     out.finish(disk)?;
                 }

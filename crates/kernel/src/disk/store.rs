@@ -164,15 +164,16 @@ impl<D: Disk> StoreWorker<D> {
                 self.made.extend(merged.iter().map(Segment::name));
                 Done::Merged(merged.map(Box::new))
             }
-            Task::Purge(it) => Done::Purged(it.run(disk, keys, &HeadRules)?),
-            // An unread buffer may have the page that seems lost, and knows only the file's present name.
-            Task::Reseal(..) if Overwrite::finish(disk, log)?.contains(&false) => {
-                Done::Merged(None)
+            Task::Purge(it) => {
+                mend_what_is_torn(disk, keys, log)?;
+                Done::Purged(it.run(disk, keys, &HeadRules)?)
             }
+            // An unread buffer may have the page that seems lost, and knows only the file's present name.
+            Task::Reseal(..) if !mend_what_is_torn(disk, keys, log)? => Done::Merged(None),
             Task::Reseal(it, epoch) => Done::Merged(it.reseal(disk, keys, epoch)?.map(Box::new)),
             Task::Glean(it) => Done::Gleaned(it.run(disk, keys, &HeadRules)),
             Task::Load(bridge) => {
-                Overwrite::finish(disk, log)?;
+                mend_what_is_torn(disk, keys, log)?;
                 Done::Loaded(Ledger::reload(log, disk, keys, bridge)?.into())
             }
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
@@ -245,8 +246,7 @@ impl<D: Disk> StoreWorker<D> {
 
     /// Syncs a file that is being fetched. A segment that lacks its first page is given one.
     pub fn finish(&mut self, name: Name) -> io::Result<Survey> {
-        // The start may have failed to read the buffer.
-        Overwrite::finish(&mut self.disk, name.log.into())?;
+        mend_what_is_torn(&mut self.disk, &self.keys, name.log.into())?;
         if let Some(sealed) = self.take_arriving(name)
             && !self.made.contains(&name)
         {
@@ -270,6 +270,21 @@ impl<D: Disk> StoreWorker<D> {
     pub fn remove(&mut self, name: Name) -> io::Result<()> {
         self.made.remove(&name);
         self.disk.remove(&name.to_string())
+    }
+
+    /// Removes a segment if a merge or a fetch has left it unfinished. One that fails to be read stays.
+    pub fn remove_part(&mut self, name: Name) -> io::Result<()> {
+        let page = |number| {
+            self.disk
+                .read(&name.to_string(), number * PAGE as u64, PAGE)
+        };
+        // A merge writes the first page last, and a fetch writes it first.
+        let last =
+            Segment::open(&self.disk, &self.keys, name).map_or(0, |it| it.summary().pages() - 1);
+        match page(last).is_ok_and(|it| it.iter().all(|byte| *byte == 0)) {
+            true => self.remove(name),
+            false => Ok(()),
+        }
     }
 
     /// Reads the whole file.
@@ -304,4 +319,18 @@ impl<D: Disk> StoreWorker<D> {
             damaged_pages,
         }
     }
+}
+
+/// From a double-write buffer that the start failed to read. Whatever opens is left as it is, since more may have been
+/// blanked in it meanwhile. Says whether no such buffer is left.
+fn mend_what_is_torn<D: Disk>(disk: &mut D, keys: &Keys, log: usize) -> io::Result<bool> {
+    let opens = |disk: &D, it: &Overwrite| {
+        let name = Name::parse(&it.file)?;
+        let Some(judge) = Segment::judge_of_pages(disk, keys, name) else {
+            return Block::open(disk, keys, name).map(drop);
+        };
+        let page = disk.read(&it.file, it.offset, PAGE).ok()?;
+        judge(it.offset / PAGE as u64, &page).then_some(())
+    };
+    Overwrite::finish(disk, log, |disk, it| opens(disk, it).is_none())
 }

@@ -211,6 +211,8 @@ impl Block {
 #[derive(Default)]
 pub(crate) struct Chain {
     links: VecDeque<(Name, Restates, Holders)>,
+    /// Those that have left it, until sound segments have their rows. Their files stay for as long, and must be purged.
+    pub loose: Vec<(Name, Holders)>,
     /// Those of the last window, which can be written again from here.
     recent: VecDeque<Arc<Block>>,
     pub unwritten: Vec<Arc<Block>>,
@@ -224,7 +226,7 @@ impl Chain {
         (self.links).pop_back_if(|(last, ..)| replaces(last));
         (self.recent).pop_back_if(|last| replaces(&last.name));
         if self.end() < after {
-            self.links.clear();
+            (self.loose).extend(self.links.drain(..).map(|(name, _, it)| (name, it)));
         }
         self.links
             .push_back((block.name, block.restates, block.holders.clone()));
@@ -238,7 +240,8 @@ impl Chain {
     }
 
     pub fn holders(&self) -> Vec<(Name, Holders)> {
-        Vec::from_iter(self.links.iter().map(|(name, _, it)| (*name, it.clone())))
+        let linked = self.links.iter().map(|(name, _, it)| (*name, it.clone()));
+        linked.chain(self.loose.iter().cloned()).collect()
     }
 
     /// In the blocks that may yet be written from memory.
@@ -289,7 +292,11 @@ impl Chain {
     }
 
     fn forget_while(&mut self, can_go: impl Fn(&Name) -> bool) {
-        while self.links.len() > 1 && self.links.pop_front_if(|it| can_go(&it.0)).is_some() {}
+        while self.links.len() > 1
+            && let Some((name, _, holders)) = self.links.pop_front_if(|it| can_go(&it.0))
+        {
+            self.loose.push((name, holders));
+        }
     }
 
     /// Its file does not open. It is written again if memory has it, and otherwise the chain now begins after it.

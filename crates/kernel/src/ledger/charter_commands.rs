@@ -50,6 +50,22 @@ impl Ledger {
         })
     }
 
+    /// Of log 0. Whether a retired chip's disk may still open, and custodians have ordered no rotation since.
+    pub(crate) fn spares_a_retired_disk(&self) -> bool {
+        let (epochs, mut newest_first) =
+            (&self.in_force.epochs, self.charter_commands.iter().rev());
+        let is_a_retirement = newest_first.find_map(|(_, command)| match command {
+            CharterCommand::HandedOver { .. } => Some(true),
+            CharterCommand::Amend(it) => match it.order.change {
+                Provision::NewChip { .. } => Some(true),
+                Provision::Rotate => Some(false),
+                _ => None,
+            },
+            _ => None,
+        });
+        is_a_retirement == Some(true) && epochs.departed.iter().any(|it| it.1 >= epochs.dropped)
+    }
+
     /// Whether a later entry than this one has replaced the list of issuers.
     pub(crate) fn has_new_issuers_after(&self, seen: Position) -> bool {
         let newest_first = self.charter_commands.iter().rev();

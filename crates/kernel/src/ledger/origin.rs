@@ -47,7 +47,7 @@ impl Origin {
             lacks_records: rows.iter().any(|row| row.record == Record::MISSING),
         };
         let bytes = rows.iter().map(|row| row.bytes() as u64).sum();
-        let mut out = Writer::create(disk, keys, name, bytes)?;
+        let mut out = Writer::create(keys, name, bytes)?;
         rows.iter().try_for_each(|row| out.push(disk, row))?;
         Ok(out.finish(disk)?.name())
     }

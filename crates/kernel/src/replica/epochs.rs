@@ -46,7 +46,7 @@ impl Replica {
     /// Every record that any box has is in files of this epoch or a later one, and so is all that a restart needs.
     pub fn swept_into(&self) -> Epoch {
         let has_all = match self.stock() {
-            Stock::Lacks(holes) => self.storage.lost == Some(holes),
+            Stock::Lacks(holes) => self.storage.lost == Some(holes) && !self.spares_a_retired_disk,
             stock => stock == Stock::Full,
         };
         if !has_all || self.is_rewriting() {

@@ -76,6 +76,8 @@ pub(crate) struct Replica {
     mending: Mending,
     /// The ledger was loaded without a key that the chip now has again.
     pub must_reload: bool,
+    /// What is on no seated box may be on a retired one, so no epoch must be dropped while there is a hole.
+    pub spares_a_retired_disk: bool,
     /// How many steps the sweeps have taken, and when this box first saw that many.
     swept: (u64, Duration),
     /// It has counted as a copy since its ledger was loaded.
@@ -109,6 +111,7 @@ impl Replica {
             hurry: Hurry::default(),
             mending: Mending::default(),
             must_reload: false,
+            spares_a_retired_disk: false,
             swept: (ledger.progress.schedule.steps, cx.now),
             ledger,
         }
@@ -393,6 +396,7 @@ impl Replica {
         self.storage.lost = (wholeness == Wholeness::WholeButForTheLost)
             .then(|| self.stock().holes())
             .flatten();
+        self.storage.is_whole_elsewhere = offers_more;
         let was_level = !self.consensus.abstains() && !offers_more;
         let votes = self.has_been_whole || wholeness.has_caught_up() || was_level;
         self.consensus.abstain(!votes);

@@ -30,8 +30,8 @@ impl Overwrite {
         if all.is_empty() {
             return Ok(());
         }
-        let [is_free, _] = Self::finish(disk, log)?;
         let ([first, second], bytes) = (buffers(log), encode(&all));
+        let is_free = disk.read(&first, 0, 1).is_ok_and(|it| it.is_empty());
         let file = if is_free { first } else { second };
         disk.remove(&file)?;
         disk.write(
@@ -45,25 +45,34 @@ impl Overwrite {
 
     /// For a start, before it reads the store.
     pub fn finish_all(disk: &mut impl Disk) -> io::Result<()> {
-        (0..LOGS).try_for_each(|log| Self::finish(disk, log).map(drop))
+        (0..LOGS).try_for_each(|log| Self::finish(disk, log, |_, _| true).map(drop))
     }
 
-    /// Makes any that were cut short. Says which of the log's buffers could be read.
-    pub fn finish(disk: &mut impl Disk, log: usize) -> io::Result<[bool; 2]> {
-        let mut are_read = [false; 2];
-        for (file, is_read) in buffers(log).iter().zip(&mut are_read) {
-            let stored = disk.read(file, 0, MAX_STORED_FRAME_BYTES);
-            *is_read = stored.is_ok();
-            if let Ok(stored) = stored
-                && let Some((hash, bytes)) = stored.split_first_chunk::<{ blake3::OUT_LEN }>()
-                && blake3::hash(bytes) == *hash
-                && let Ok(mut all) = postcard::from_bytes::<Vec<Self>>(bytes)
-            {
-                all.retain(|it| it.has_a_place(disk));
-                Self::in_place(disk, file, &all)?;
+    /// Makes those that were cut short and are still wanted. Says whether both of the log's buffers could be read.
+    pub fn finish<D: Disk>(
+        disk: &mut D,
+        log: usize,
+        is_wanted: impl Fn(&D, &Self) -> bool,
+    ) -> io::Result<bool> {
+        let mut are_read = true;
+        for file in buffers(log) {
+            match disk.read(&file, 0, MAX_STORED_FRAME_BYTES) {
+                Ok(stored) if stored.is_empty() => {}
+                Ok(stored) => {
+                    let mut all = Self::all_in(&stored).unwrap_or_default();
+                    all.retain(|it| it.has_a_place(disk) && is_wanted(disk, it));
+                    Self::in_place(disk, &file, &all)?;
+                }
+                Err(_) => are_read = false,
             }
         }
         Ok(are_read)
+    }
+
+    /// `None` if the buffer itself was torn. Nothing was then overwritten.
+    fn all_in(buffer: &[u8]) -> Option<Vec<Self>> {
+        let (hash, bytes) = buffer.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+        (blake3::hash(bytes) == *hash).then(|| postcard::from_bytes(bytes).ok())?
     }
 
     /// The file may have gone since. A torn sector may fail to be read.

@@ -124,7 +124,7 @@ fn write_planned(
     model: &Model,
     planned: u64,
 ) -> std::io::Result<Segment> {
-    let mut out = Writer::create(disk, keys(), name, planned)?;
+    let mut out = Writer::create(keys(), name, planned)?;
     (model.values()).try_for_each(|it| out.push(disk, &it.row()))?;
     out.finish(disk)
 }
@@ -146,7 +146,7 @@ fn all_of(segment: &Segment) -> Scan<'_> {
 
 /// `None` if an input is damaged.
 fn merged<D: Disk>(disk: &mut D, name: Name, inputs: Vec<Scan>, planned: u64) -> Option<Segment> {
-    let mut out = Writer::create(disk, keys(), name, planned).unwrap();
+    let mut out = Writer::create(keys(), name, planned).unwrap();
     let push = |disk: &mut D, row: &Row| out.push(disk, row);
     merge(disk, name.partition?, inputs, &Counting, push).ok()?;
     out.finish(disk).ok()

@@ -31,18 +31,14 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Replaces any file of that name. Its size is set from `planned_bytes`, which is about the sum of [`Row::bytes`].
+    /// A file of that name is written over, with the same bytes. So it loses nothing if a merge meets damage midway.
+    ///
+    /// Its size is set from `planned_bytes`, which is about the sum of [`Row::bytes`].
     /// Too many waste room, and too few cost reads.
-    pub fn create(
-        disk: &mut impl Disk,
-        keys: &Keys,
-        name: Name,
-        planned_bytes: u64,
-    ) -> io::Result<Self> {
+    pub fn create(keys: &Keys, name: Name, planned_bytes: u64) -> io::Result<Self> {
         let size = planned_bytes / AIM + 1;
         let segment = Segment::empty(keys, Name { size, ..name });
         let segment = segment.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
-        disk.remove(&segment.file)?;
         Ok(Self {
             start: segment.partition.keys().start,
             end: segment.partition.bucket_start(1, size),

@@ -50,6 +50,8 @@ pub(crate) struct Storage {
     pub stranded: Option<u64>,
     /// Its holes, if they are on every box.
     pub lost: Option<Holes>,
+    /// Some peer's kernel has lately said that it has no hole.
+    pub is_whole_elsewhere: bool,
     pub gleanings: Gleanings,
     pub is_merging: bool,
     purging: Purging,
@@ -284,6 +286,11 @@ impl Files<'_> {
         self.storage.lost.is_some() && self.ledger.store.has_resealed(name)
     }
 
+    /// Whether some peer holds every record, so that no part of a file here is a last copy.
+    pub fn is_whole_elsewhere(&self) -> bool {
+        self.storage.is_whole_elsewhere
+    }
+
     /// Whether the ledger could learn from this block, by its name.
     pub fn would_go_on(&self, name: &Name) -> bool {
         let (own, is_block) = (self.through(), name.partition.is_none());
@@ -420,6 +427,7 @@ impl Files<'_> {
         let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
         let swept = ledger.progress.schedule.sweeps_began[1];
         ledger.chain.expire(kept.min(too_old.max(swept)));
+        (ledger.chain.loose).retain(|(it, _)| !ledger.store.covers(Worth::Sound, it, u64::MAX));
         // A block that the ledger has stopped needing is kept until the next flush, which a quiet log puts off.
         let freed = self.storage.needs_chain_after + 1..=ledger.needs_chain_after();
         let oldest = ledger.chain.names().next();

@@ -65,7 +65,9 @@ impl Storage {
         purge
     }
 
-    pub fn purged(&mut self, ledger: &mut Ledger, done: Purged, now: Duration) {
+    pub fn purged(&mut self, ledger: &mut Ledger, mut done: Purged, now: Duration) {
+        // Nothing would ever mend a loose one.
+        done.unread_blocks.retain(|it| ledger.chain.has(it));
         self.purging = Purging::Resting(now + PURGE_TIME);
         if done.unread_blocks.is_empty() {
             ledger.store.end_purge(&done.successors);

@@ -162,7 +162,7 @@ impl Merging {
         {
             bytes = bytes.max(Writer::bytes_to_exceed(input.size));
         }
-        let mut out = Writer::create(disk, keys, name, bytes)?;
+        let mut out = Writer::create(keys, name, bytes)?;
         merge(disk, partition, inputs(), heads, |disk, row| {
             out.push(disk, &self.complete(*row, heads))
         })?;

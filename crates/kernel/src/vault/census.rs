@@ -18,7 +18,7 @@ use crate::charter::formats::AFTER_0_2_0;
 use crate::charter::order::Incarnation;
 use crate::context::host::Host;
 use crate::frames::{Frame, Holding, Inventory, Moment, Service};
-use crate::operator::Wholeness;
+use crate::operator::{Stall, Wholeness};
 use crate::store::{Cause, Holes, Stock};
 
 #[derive(Default)]
@@ -209,6 +209,12 @@ impl<H: Host> Vault<H> {
         let stocks = self.logs.each_ref().map(|log| log.stock());
         let wholeness = std::array::from_fn(|log| self.take_stock(log, stocks[log]));
         let service = self.own_service(wholeness);
+        // A hung disk can lend nothing, and peers with holes would wait for it.
+        let is_hung = self.stall == Some(Stall::Hung);
+        let stocks = stocks.map(|it| match it {
+            Stock::Full if is_hung => Stock::Unchecked,
+            other => other,
+        });
         let before = self.census.last_told.replace((stocks, service));
         if is_due || before.is_some_and(|(_, it)| it != service) {
             self.census.next_round = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
@@ -237,6 +243,7 @@ impl<H: Host> Vault<H> {
                 .filter(differs)
                 .map(|it| it.sent.0.seat())
                 .collect();
+            self.logs[log].spares_a_retired_disk = self.logs[0].ledger.spares_a_retired_disk();
             self.logs[log].note_newer_peers(self.census.inventories.keys().copied().collect());
             self.logs[log].seek_records(&mut self.cx, peers);
         }

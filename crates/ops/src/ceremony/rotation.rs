@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use hushvault_kernel::{Seat, Status};
+use hushvault_kernel::{Seat, Status, Wholeness};
 use serde::Serialize;
 
 /// By one box's signed report. See `Epochs` and `EpochStatus` in the kernel.
@@ -20,6 +20,8 @@ pub struct Rotation {
     pub unswept: Vec<Seat>,
     pub unerased: Vec<Seat>,
     pub departed: Vec<(Seat, u32)>,
+    /// Some records are on no seated box.
+    pub has_losses: bool,
 }
 
 impl Rotation {
@@ -37,6 +39,8 @@ impl Rotation {
             unswept: seats.unswept,
             unerased: seats.unerased,
             departed: epochs.departed,
+            has_losses: (status.logs.iter())
+                .any(|it| it.wholeness == Some(Wholeness::WholeButForTheLost)),
         }
     }
 
@@ -63,6 +67,11 @@ impl fmt::Display for Rotation {
         }
         if !unswept.is_empty() {
             write!(f, " Seats {unswept:?} have yet to rewrite their disks.")?;
+        }
+        if self.has_losses && self.departed.iter().any(|it| it.1 >= self.dropped_below) {
+            f.write_str(
+                "\nA retired chip's disk may have the records that are on no box. Start a box from that disk, or order a rotation to give them up for good.",
+            )?;
         }
         if let Some(next) = self.next {
             write!(f, "\nEpoch {next} is beginning.")?;

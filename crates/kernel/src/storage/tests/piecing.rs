@@ -106,3 +106,25 @@ fn a_block_that_parity_can_mend_outlives_a_power_cut_in_its_repair() {
         assert_eq!(Ledger::load(0, &disk, &copy.keys).through(), 1103);
     }
 }
+
+/// See `journal/bugs/merge-removes-its-last-output.md`.
+#[test]
+fn a_merge_that_meets_damage_leaves_the_file_that_it_had_made_before_a_restart() {
+    let [mut copy, _] = two_boxes();
+    copy.change_and_cut(100, false);
+    let input = copy.files().segments(Partition::ALL).remove(0);
+    copy.apply(1, false);
+    copy.ledger.cut(Cut::EVERYTHING);
+    let (store, disk) = (&copy.ledger.store, &mut copy.worker.disk);
+    let merge = |disk: &mut MemoryDisk| {
+        let merging = store.backlog(Some(u64::MAX)).1.unwrap();
+        merging.run(disk, &copy.keys, &Counters).unwrap()
+    };
+    let output = merge(disk).unwrap();
+    assert!(!output.name().is_old());
+
+    // A start has failed to read the output, so it merges again.
+    disk.file(input.file())[PAGE] ^= 1;
+    assert!(merge(disk).is_none());
+    assert!(output.damaged_pages(disk).is_empty());
+}

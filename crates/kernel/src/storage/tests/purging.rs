@@ -248,3 +248,73 @@ fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() 
             .is_empty()
     );
 }
+
+impl Copy {
+    /// With no entry, so that no merge follows.
+    fn end_every_record(&mut self) {
+        for (account, (_, kept, _)) in &mut self.model {
+            let row = Row::new(Key::of(*account), &[99; 4], Record::None);
+            self.ledger.store.note_if_successor(row, &Counters);
+            *kept = None;
+        }
+    }
+}
+
+#[test]
+fn a_buffer_that_is_read_late_brings_back_no_record_that_has_since_been_blanked() {
+    let (mut copy, mut disk) = with_an_unread_buffer();
+    copy.end_every_record();
+    let purge = Purge::begin(&mut copy.ledger, &Counters).unwrap();
+    let done = purge.run(&mut disk, &copy.keys, &Counters).unwrap();
+    (copy.storage).purged(&mut copy.ledger, done, Duration::ZERO);
+
+    copy.worker.disk = disk.files;
+    for name in copy.names() {
+        let survey = copy.worker.finish(name).unwrap();
+        copy.files().take(survey);
+    }
+    // Only the page that was torn is written again, and a mended page is purged anew.
+    let in_one_page = PAGE / 100;
+    assert!((1..in_one_page).contains(&copy.ended_records()));
+}
+
+/// See `journal/bugs/blocks-beneath-a-lost-page.md`.
+#[test]
+fn blocks_that_are_kept_for_a_lost_pages_sake_are_purged_too() {
+    for restarts in [false, true] {
+        let mut copy = Copy::new(5);
+        copy.serve(600);
+        let segments = copy.files().segments(Partition::ALL);
+        let old = segments.iter().filter(|it| it.name().is_old());
+        let lost = old.max_by_key(|it| it.name().cut).unwrap();
+        copy.worker.disk.file(lost.file())[PAGE] ^= 1;
+        copy.scrub(lost.name());
+        for _ in 0..300 {
+            copy.apply(0, true);
+            copy.purge();
+        }
+        if restarts {
+            copy.restart();
+        }
+        let is_loose = |it: &Name| it.partition.is_none() && !copy.ledger.chain.has(it);
+        assert!(copy.names().iter().any(is_loose));
+        copy.work();
+        copy.end_every_record();
+        copy.purge();
+        assert_eq!(copy.ended_records(), 0);
+    }
+}
+
+/// See `journal/bugs/blank-outlives-a-rollback.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_box_that_has_a_blank_and_not_its_erasure_does_not_pass_for_whole() {
+    let mut copy = Copy::of_scale(7, 64);
+    copy.serve(200);
+    copy.end_every_record();
+    copy.purge();
+    copy.restart();
+    (copy.files().unchecked().into_iter()).for_each(|it| copy.scrub(it));
+    let stock = copy.ledger.store.stock();
+    assert!(stock != Stock::Full, "known issue: a blank is no hole");
+}

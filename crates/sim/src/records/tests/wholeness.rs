@@ -345,3 +345,88 @@ fn a_whole_box_that_misses_the_reopening_takes_the_place_of_a_slow_one() {
     let serves = world.run_until(seconds(30), |world| says(world, 2).ready);
     assert!(serves.unwrap());
 }
+
+/// See `journal/bugs/hung-box-claims-to-be-whole.md`.
+#[test]
+#[ignore = "slow"]
+fn pages_that_only_a_hung_disk_has_do_not_keep_the_other_boxes_from_serving() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.process(2).store_stalls = true;
+    world.hand(2, Event::Stalled(Some(Stall::Hung)));
+    for index in 0..2 {
+        world.kill(index);
+        world.edit_disk(index, spoil_old_segments);
+    }
+    (0..2).try_for_each(|index| world.start(index)).unwrap();
+    world.run_for(seconds(5)).unwrap();
+    world.reopen();
+    let serve = |world: &World| (0..2).all(|it| says(world, it).ready);
+    assert_eq!(world.run_until(seconds(180), serve), Ok(true));
+    assert!(!says(&world, 0).whole);
+
+    world.process(2).store_stalls = false;
+    world.hand(2, Event::Stalled(None));
+    let are_whole = |world: &World| (0..3).all(|it| says(world, it).whole);
+    assert_eq!(world.run_until(seconds(180), are_whole), Ok(true));
+}
+
+/// See `journal/bugs/full-disk-halts-or-waits-for-itself.md`.
+#[test]
+#[ignore = "slow"]
+fn a_box_that_is_short_of_room_removes_an_abandoned_part_unless_no_peer_is_whole() {
+    for peers_are_whole in [true, false] {
+        in_calm_fleets(1, |world| {
+            world.enroll_and_age()?;
+            world.cut_all_power();
+            for peer in (1..5).filter(|_| !peers_are_whole) {
+                world.machines[peer].hardware.fail_to_read_segments(true);
+            }
+            let mut part = String::new();
+            world.edit_disk(0, |image| {
+                let file = image.keys().find(|it| it.starts_with("segment")).unwrap();
+                let mut name = Name::parse(file).unwrap();
+                name.cut.index += 1_000_000;
+                part = name.to_string();
+                image.insert(part.clone(), [[0; PAGE], [7; PAGE]].concat());
+            });
+            world.start_and_order()?;
+            let no_room = hushvault_box::policy::Event::Room(Some(0));
+            world.process(0).engine.handle(no_room);
+            let is_gone = |world: &World| world.machines[0].hardware.file(&part).is_none();
+            assert_eq!(world.run_until(seconds(30), is_gone)?, peers_are_whole);
+            Ok(())
+        });
+    }
+}
+
+/// See `journal/bugs/retirement-erases-the-last-copy.md`.
+#[test]
+#[ignore = "slow"]
+fn a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_rotation() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.cut_all_power();
+    (0..2).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    world.machines[2].retired = true;
+    world.start_and_order().unwrap();
+    let serve = |world: &World| (0..2).all(|it| says(world, it).ready);
+    assert_eq!(world.run_until(seconds(120), serve), Ok(true));
+    world.run_for(seconds(5)).unwrap();
+    let its_last = says(&world, 0).in_force.epochs.dropped;
+    let hardware = crate::hardware::Hardware::new(&mut world.dice);
+    let (seat, chip) = (2, hardware.public_key());
+    assert!(offer(&mut world, Provision::NewChip { seat, chip }));
+    world.run_for(seconds(5)).unwrap();
+    world.install(seat, 1, hardware).unwrap();
+    let are_on_no_box = |world: &World| says(world, 0).whole;
+    assert_eq!(world.run_until(seconds(180), are_on_no_box), Ok(true));
+    let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > its_last;
+    assert_eq!(world.run_until(seconds(60), is_dropped), Ok(false));
+    assert!(offer(&mut world, Provision::Rotate));
+    assert_eq!(world.run_until(seconds(60), is_dropped), Ok(true));
+}
