@@ -4,12 +4,11 @@ use super::*;
 use crate::charter::amendment::{Amendment, Provision};
 
 impl OneBox {
-    fn amend(&mut self, serial: u32, change: Provision) {
-        let (fleet, nonce) = (self.scene.keys.fleet(), 0);
+    pub(super) fn order(&mut self, change: Provision) {
         let order = Amendment {
-            fleet,
-            serial,
-            nonce,
+            fleet: self.scene.keys.fleet(),
+            serial: self.engine.vault.in_force().serial() + 1,
+            nonce: 0,
             change,
         };
         let key = PublicKey(signer().verifying_key().to_bytes());
@@ -18,6 +17,10 @@ impl OneBox {
             .vault
             .amend(Signed { order, signatures })
             .unwrap();
+    }
+
+    fn amend(&mut self, change: Provision) {
+        self.order(change);
         self.run();
     }
 
@@ -74,11 +77,11 @@ fn a_write_that_finds_its_budget_spent_is_barred_and_does_nothing_once_there_is_
         if number > 0 {
             one.enroll(1);
         }
-        one.amend(1, Provision::WriteBudget { writes: 0 });
+        one.amend(Provision::WriteBudget { writes: 0 });
         let (before, kept) = (one.state(), write(&mut one));
         assert!(matches!(one.call(&kept), Some(Answer::Barred)), "{number}");
-        one.amend(2, Provision::WriteBudget { writes: 5000 });
-        one.amend(3, Provision::TopUpDeletions { deletions: 5000 });
+        one.amend(Provision::WriteBudget { writes: 5000 });
+        one.amend(Provision::TopUpDeletions { deletions: 5000 });
         one.call(&kept);
         assert_eq!(one.state(), before, "{number}");
         let anew = write(&mut one);

@@ -1,7 +1,7 @@
 //! The same box retires its issuer, and its host tries to go on using that issuer's tokens.
 
 use super::*;
-use crate::charter::amendment::{Amendment, Provision};
+use crate::charter::amendment::Provision;
 use crate::charter::budget::Budget;
 
 impl OneBox {
@@ -11,20 +11,8 @@ impl OneBox {
             .into_iter()
             .chain(keeps_the_first.then_some([9; 32]));
         let keys = Vec::from_iter(seeds.map(|seed| Issuer::from_seed(seed).public_key()));
-        let order = Amendment {
-            fleet: self.scene.keys.fleet(),
-            serial: self.engine.vault.in_force().serial() + 1,
-            nonce: 0,
-            change: Provision::Issuers {
-                issuers: keys.try_into().unwrap(),
-            },
-        };
-        let key = PublicKey(signer().verifying_key().to_bytes());
-        let signatures = vec![(key, Signature(signer().sign(&order.digest()).to_bytes()))];
-        self.engine
-            .vault
-            .amend(Signed { order, signatures })
-            .unwrap();
+        let issuers = keys.try_into().unwrap();
+        self.order(Provision::Issuers { issuers });
     }
 
     fn follow(&mut self) {
