@@ -101,19 +101,8 @@ impl<H: Host> Vault<H> {
         })
     }
 
-    /// What the leader of log 0 decides by itself.
-    pub(super) fn decide(&mut self, removal: Option<CharterCommand>) -> Option<CharterCommand> {
-        let next = self.next_decision()?;
-        let is_held = |seat| self.in_force().charter.site_of(seat).is_some();
-        let removes = matches!(next, CharterCommand::StepBegun { seat, .. } if is_held(seat));
-        if removes && removal.as_ref() != Some(&next) {
-            self.poll_the_rest(next);
-            return None;
-        }
-        Some(next)
-    }
-
-    fn next_decision(&self) -> Option<CharterCommand> {
+    /// What the leader of log 0 decides by itself. A removal must first have passed a poll of the boxes that stay.
+    pub(super) fn decide(&mut self, polled: Option<CharterCommand>) -> Option<CharterCommand> {
         let (now, after) = (self.in_force(), self.in_force().decisions);
         // A seat that has no vote has nothing to lose.
         let is_vacant = |seat: &Seat| now.charter.site_of(*seat).is_none();
@@ -121,12 +110,20 @@ impl<H: Host> Vault<H> {
         if let Some(seat) = now.awaited().filter(is_vacant).find(is_idle) {
             return Some(CharterCommand::HandedOver { after, seat });
         }
-        let seat = now.next_step().filter(|_| now.stepping.is_none())?;
-        let is_safe = match is_vacant(&seat) {
-            true => self.joiners.is_fit(&self.cx, now.tenure(seat)),
-            false => true,
-        };
-        (is_safe && self.others_have_stepped()).then_some(CharterCommand::StepBegun { after, seat })
+        if now.stepping.is_some() || !self.others_have_stepped() {
+            return None;
+        }
+        let seat = now.next_step()?;
+        let step = CharterCommand::StepBegun { after, seat };
+        if is_vacant(&seat) {
+            let is_fit = self.joiners.is_fit(&self.cx, now.tenure(seat));
+            is_fit.then_some(step)
+        } else if polled.as_ref() == Some(&step) {
+            polled
+        } else {
+            self.poll_the_rest(step);
+            None
+        }
     }
 
     fn could_remove(&self, now: &InForce, seat: Seat, since: Duration) -> bool {
