@@ -12,7 +12,8 @@
 //!
 //! No box can tell a guess from a right password, so guessing that outruns the refills gets somebody refused. Those are
 //! first the accounts with the most wrong guesses: the last part of a log's allowance is a *reserve* for its own accounts
-//! that have had few. Boxes propose nothing else that would draw on it. The logs themselves enforce only the whole.
+//! that have had few. Boxes propose nothing else that would draw on it, but for the first part of each refill. So all are
+//! served again as soon as the guessing ends. The logs themselves enforce only the whole.
 //!
 //! Accounts can be picked for one log, so the extra writes are not divided. A change needs a fence in every lane, and
 //! by those each log knows what the others have spent.
@@ -45,6 +46,8 @@ const ORDINARY_VERSIONS: Version = 8;
 const EXTRA_SHARES: u64 = 75;
 /// One part in so many of the founders' allowance is the reserve. So the alert at a half comes before any refusal.
 const RESERVE_PARTS: u64 = 3;
+/// One part in so many of each refill is open to every account. In five lanes that covers peak's guesses and typos.
+const OPEN_PARTS: u64 = 4;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -217,8 +220,9 @@ impl Ledger {
     fn budgets_after(&self, wrong: usize) -> Budgets<'_> {
         // No refill gives a top-up back, so a reserve that grew with those might never be whole again.
         let reserve = self.founders_allowance / RESERVE_PARTS;
+        let closed = (reserve * wrong.min(PARDONS) as u64).div_ceil(PARDONS as u64);
         Budgets {
-            kept: (reserve * wrong.min(PARDONS) as u64).div_ceil(PARDONS as u64),
+            kept: closed.min((self.granted(Budget::Allowance)).saturating_sub(self.open_to_all)),
             ..self.budgets()
         }
     }
@@ -310,6 +314,8 @@ impl Ledger {
             totals.refilled += guesses;
             totals.refunds_left = Some(refunds);
             totals.spend(Budget::Allowance, -guesses.cast_signed());
+            self.open_to_all =
+                totals.spent[Budget::Allowance as usize] + guesses.div_ceil(OPEN_PARTS);
         }
     }
 }

@@ -89,6 +89,8 @@ pub struct Ledger {
     in_force: InForce,
     /// This log's part, without the top-ups.
     founders_allowance: u64,
+    /// Until so much of the allowance is spent, none is reserved. No ruling uses it, so it is not stored.
+    open_to_all: u64,
     /// What it writes is sealed under this one, whose key the chip has.
     epoch: Epoch,
     batch: Circumstances,
@@ -142,6 +144,7 @@ impl Ledger {
             charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
             founders_allowance: keys.founding().charter.allowance / LOGS as u64,
+            open_to_all: 0,
             epoch: Epoch::FOUNDING,
             batch: Circumstances::default(),
             last_tallies: LastTallies::default(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hushvault_protocol::GUESSES;
 
 use super::*;
-use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS, REFILL_TIME};
+use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS, REFILL_STEPS, REFILL_TIME};
 use crate::charter::Charter;
 use crate::charter::amendment::{Provision, Tenure};
 use crate::charter::budget::Budget;
@@ -218,6 +218,24 @@ fn the_reserve_gives_an_insider_no_guess_beyond_the_allowance() {
     assert_eq!(judged.sum::<u64>(), cap);
 }
 
+/// See `journal/bugs/reserve-outlasts-the-attack.md`.
+#[test]
+fn every_account_is_served_a_minute_after_the_guessing_ends() {
+    for wrong in 0..GUESSES {
+        let mut siege = Siege::new();
+        (1..=wrong).for_each(|number| _ = siege.bench.serve(trying(number)));
+        (0..LOGS).for_each(|lane| _ = siege.drain(lane));
+        assert!(!siege.gives_the_key());
+        // At this scale a refill is rounded up, and takes 60.5 s.
+        siege.endure(&[], 0, 62);
+        // Peak's wrong guesses go on meanwhile, each site's in its own lane.
+        for _ in 0..100 {
+            assert!(siege.gives_the_key(), "after {wrong} wrong guesses");
+            siege.endure(&[0, 1, 2, 3, 4], PEAK / LOGS as u64, 12);
+        }
+    }
+}
+
 #[test]
 fn a_worn_account_is_served_again_however_many_top_ups_were_spent() {
     let mut siege = Siege::new();
@@ -228,6 +246,8 @@ fn a_worn_account_is_served_again_however_many_top_ups_were_spent() {
     for (seconds, is_served) in [(0, false), (HOUR * 11 / 10, true)] {
         siege.endure(&[], 0, seconds);
         (HOME + 1..LOGS).for_each(|lane| _ = siege.drain(lane));
+        // Or the last refill alone would let it in.
+        (0..LANES_PART / REFILL_STEPS).for_each(|_| _ = siege.guess(HOME));
         assert_eq!(siege.gives_the_key(), is_served);
     }
 }
