@@ -61,7 +61,9 @@ struct Phone {
     proofs: (u8, bool),
     /// The version that its last proof was for.
     proved: Option<Version>,
-    /// It has heard that its try had no effect, and that this version is gone.
+    /// The envelopes with this call's `Finish`es, of which a copy might still take effect for all that it has heard.
+    unsettled: BTreeSet<usize>,
+    /// It has heard that none of them had an effect, or ever will.
     is_cleared: bool,
     /// It has heard `wrong` from a recall, whose count is the present one and not that which the try left.
     recalled_wrong: bool,
@@ -163,6 +165,7 @@ impl World {
         let own = &mut self.apps.phones[phone];
         own.state = State::Calling { call, again: false };
         (own.is_cleared, own.recalled_wrong) = (false, false);
+        own.unsettled.clear();
         // A write that began after a verdict, and has been acknowledged, has put that verdict out of date.
         own.typos.retain(|_, since| {
             !self.clients.calls[*since..].iter().any(|it| {
@@ -206,6 +209,7 @@ impl World {
             sent,
             proofs: (0, false),
             proved: None,
+            unsettled: BTreeSet::new(),
             is_cleared: false,
             recalled_wrong: false,
             typos: BTreeMap::new(),
@@ -349,6 +353,11 @@ impl World {
             }
             _ => None,
         };
+        if !is_open {
+            let phone = &mut self.apps.phones[index];
+            phone.unsettled.insert(self.clients.envelopes.len());
+            phone.is_cleared = false;
+        }
         let sealed = Rc::new(SealedCall { bytes, answers });
         self.clients.envelopes.push(Envelope {
             call,
@@ -380,6 +389,9 @@ impl World {
         let recovers = matches!(aim, Aim::Recover | Aim::RecoverAgain);
         if is_cleared && own.share != share {
             self.apps.dead.insert(own.share);
+        } else if is_cleared {
+            // A try that has lost a race goes on to the next version, where it may be wrong.
+            self.apps.dead.remove(&share);
         }
         // A change of password is two tries, of which the first recovers the key.
         let has_key = own.progress.in_doubt && proofs.1 && !recovers;
@@ -446,23 +458,25 @@ impl World {
             guess,
             ..
         } = &self.clients.envelopes[envelope];
-        // If the phone then says `refused`, the history holds the call to having had no effect.
-        if let Reply::Answer(answer) = reply
-            && let Some(Answer::Barred) = sealed.answers.open(answer)
-            && let phone = &mut self.apps.phones[index]
-            && matches!(phone.state, State::Calling { call: own, .. } if own == *call)
-        {
-            phone.is_cleared = true;
-        }
         let recalled = self.apps.recalled(envelope);
         if let Reply::Answer(answer) = reply
-            && recalled.or(guess.as_ref().map(|it| it.share))
-                == Some(self.clients.calls[*call].share)
             && let phone = &mut self.apps.phones[index]
+            && match recalled.or(guess.as_ref().map(|it| it.share)) {
+                Some(share) => share == self.clients.calls[*call].share,
+                None => phone.unsettled.contains(&envelope),
+            }
             && matches!(phone.state, State::Calling { call: own, .. } if own == *call)
         {
             match sealed.answers.open(answer) {
+                // It speaks for this `Finish` alone.
+                Some(Answer::Barred) if phone.unsettled.remove(&envelope) => {
+                    phone.is_cleared = phone.unsettled.is_empty()
+                }
+                // The earlier ones named no later version.
+                Some(Answer::Vacant { .. }) => phone.unsettled.retain(|it| *it > envelope),
+                _ if recalled.is_none() && guess.is_none() => {}
                 Some(Answer::Unseen { version }) if Some(version) > phone.proved => {
+                    phone.unsettled.clear();
                     phone.is_cleared = true;
                     self.apps.dead.extend(recalled);
                 }
@@ -470,6 +484,7 @@ impl World {
                 Some(Answer::Exchange { version, .. } | Answer::SameKey { version, .. })
                     if Some(version) > phone.proved =>
                 {
+                    phone.unsettled.clear();
                     phone.is_cleared = true
                 }
                 Some(Answer::Wrong { .. }) if recalled.is_some() => phone.recalled_wrong = true,
