@@ -128,7 +128,28 @@ fn on_stand_ins_an_order_for_a_bare_majority_outlasts_a_restart() {
     assert!(outlasts_a_restart(0, false), "known issue: it is void");
 }
 
+#[test]
+fn on_tpms_an_order_outlasts_a_substitute_that_restarts_again_during_a_ballot() {
+    let mut world = order_and_restart(0, true);
+    while world.process(1).accepted_in.is_none() && world.process(2).accepted_in.is_none() {
+        assert!(world.now() < seconds(60), "no ballot was accepted");
+        world.run_for(millis(1)).unwrap();
+    }
+    world.kill(0);
+    world.start(0).unwrap();
+    world.run_for(seconds(1)).unwrap();
+    let signed = world.custodians.unspent().last().unwrap().clone();
+    world.submit_order(signed, world.running());
+    assert_eq!(world.run_until(seconds(30), World::all_ready), Ok(true));
+}
+
 fn outlasts_a_restart(one: usize, tpm: bool) -> bool {
+    let mut world = order_and_restart(one, tpm);
+    world.run_until(seconds(30), World::all_ready).unwrap()
+}
+
+/// The order names a bare majority, of which that one restarts before it is submitted.
+fn order_and_restart(one: usize, tpm: bool) -> World {
     let mut world = World::with_plan(0, Options { tpm, ..FIVE }, |plan| {
         (plan.tuning, plan.faults_before_opening, plan.probe_at) = Default::default();
     });
@@ -143,5 +164,5 @@ fn outlasts_a_restart(one: usize, tpm: bool) -> bool {
     world.start(one).unwrap();
     world.run_for(seconds(1)).unwrap();
     world.sign_and_submit(order, world.running());
-    world.run_until(seconds(30), |it| it.all_ready()).unwrap()
+    world
 }

@@ -53,7 +53,7 @@ pub struct Process {
     /// The era in which it was last seen ready.
     pub ready_in: Option<u32>,
     /// The last era for which its chip accepted a ballot.
-    accepted_in: Option<u32>,
+    pub accepted_in: Option<u32>,
     /// It is handed this ballot as soon as it and a majority have promised that era, before any box can draft one.
     pub forged_ballot: Option<(u32, Wire)>,
     /// Frames of the other logs do not reach it.

@@ -439,9 +439,10 @@ impl<H: Host> Vault<H> {
     }
 
     /// Substitutes may serve with no word to this box, and then be put back. So under that order it accepts no others in
-    /// those seats, and any later majority includes one that remembers.
+    /// those seats, and any later majority includes one that remembers. TPMs remember by themselves.
     fn pin_substitutes(&mut self, ballot: Ballot) {
         if let Some(SignedOrder { order, .. }) = ballot.warrant.order()
+            && self.cx.charter.tpm.is_none()
             && !(ballot.incarnations.iter()).all(|it| order.incarnations.contains(it))
         {
             self.reopener.pinned.push(ballot);
