@@ -38,7 +38,7 @@ use crate::context::{Context, Decision, Outcome, Situation};
 use crate::disk::journal::{Found, JournalDone};
 use crate::disk::store::{Done, StoreDone, StoreJob, Task};
 use crate::events::{Excerpt, Inquiry, Unanswered};
-use crate::frames::{Frame, Join, LogFrame, Parcel, Wire};
+use crate::frames::{Frame, Join, Kind, LogFrame, Parcel, RaftFrame, Wire};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::operator::{Notice, Stall, Status};
@@ -521,15 +521,8 @@ impl<H: Host> Vault<H> {
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
-                    let own = &self.logs[usize::from(log)].consensus;
-                    if own.is_of_a_rival_opening(raft) {
-                        // A leader that has just resumed seems backed, by the frames that waited for it.
-                        if raft.backed && own.touch(&self.cx, self.cx.now) > Touch::Close {
-                            self.halt(&std::io::Error::other(FORKED));
-                        }
-                        return;
-                    }
-                    if self.would_displace_own_copy(log.into(), raft)
+                    if self.is_of_another_history(log.into(), raft)
+                        || self.would_displace_own_copy(log.into(), raft)
                         || self.rests_its_tpm(log.into())
                     {
                         return;
@@ -587,6 +580,37 @@ impl<H: Host> Vault<H> {
             | Frame::Inventory(_)
             | Frame::Host => {}
         }
+    }
+
+    /// Stand-ins that were put back can open one era twice. A box of the abandoned opening halts.
+    fn is_of_another_history(&mut self, log: usize, raft: &RaftFrame) -> bool {
+        let (own, found) = (&self.logs[log].consensus, &self.journal.found);
+        // A leader that has just resumed seems backed, by the frames that waited for it.
+        let is_led = own.touch(&self.cx, self.cx.now) == Touch::Close;
+        let leaders = Position {
+            term: raft.term,
+            index: 0,
+        };
+        let leads = matches!(
+            raft.kind,
+            Kind::Append(_) | Kind::Heartbeat | Kind::Snapshot(_)
+        );
+        let is_above = |at: Position| at > leaders && at.is_of_a_rival_opening(leaders);
+        let halts = if own.is_of_a_rival_opening(raft) {
+            raft.backed && !is_led
+        } else if is_led || !leads || !is_above(found.marks.logs[log]) {
+            return false;
+        } else if is_above(found.copies[log]) {
+            true
+        } else {
+            // Its disk was emptied, but marks never fall. Only a later era can raise them, and the others will join it.
+            self.ask_for_a_new_era();
+            false
+        };
+        if halts {
+            self.halt(&std::io::Error::other(FORKED));
+        }
+        true
     }
 
     fn receive_parcels(&mut self, from: Seat, parcels: Vec<Parcel>) {

@@ -267,3 +267,41 @@ async fn no_order_goes_back_to_a_fork_of_a_later_era_unless_people_say_so() {
         assert_fails(&command(&rig, line), "all that boxes [2, 3] have");
     }
 }
+
+/// See `journal/bugs/abandoned-marks-never-fall.md`. TPMs open no era twice.
+#[cfg(not(feature = "tpm"))]
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_box_of_an_abandoned_opening_with_a_higher_term_needs_only_an_empty_disk() {
+    let rig = rig().await;
+    let (old, one) = (copy_machines(&rig), &rig.boxes()[4]);
+    let mut openings: Vec<(hushvault_kernel::hardware::Position, _)> = Vec::new();
+    let (_, (chips, disks)): (_, (Vec<Copied>, Vec<Image>)) = loop {
+        roll_back_and_reopen(&rig, &old).await;
+        let mark = one.status().await.unwrap().marks.logs[0];
+        let is_higher = |it| mark < it && mark.is_of_a_rival_opening(it);
+        match openings.iter().position(|it| is_higher(it.0)) {
+            Some(abandoned) => break openings.remove(abandoned),
+            None => openings.push((mark, copy_machines(&rig))),
+        }
+    };
+    rig.people().lock(0);
+    one.kill();
+    chips[4].put(rig.folder(), 4);
+    one.restore(&disks[4]).unwrap();
+    one.restart().unwrap();
+    eventually("the box asks for an empty disk", async || {
+        let halted = one.status().await.ok().and_then(|it| it.halted);
+        halted.is_some_and(|it| it.contains("empty its disk"))
+    })
+    .await;
+    one.wipe().unwrap();
+    one.restart().unwrap();
+    rig.all_seated().await;
+
+    // This reopening needs its chip.
+    black_out(&rig, rig.boxes());
+    (rig.boxes()[2..].iter()).for_each(|it| it.restart().unwrap());
+    stdout_of(rig.run_reopen());
+    assert_locked(&rig.people(), 2..5);
+}

@@ -253,6 +253,40 @@ fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_m
     }
 }
 
+/// See `journal/bugs/abandoned-marks-never-fall.md`.
+#[test]
+fn a_box_follows_no_leader_whose_opening_is_below_its_marks_and_asks_for_a_new_era() {
+    use crate::frames::{Kind, RaftFrame};
+    let abandoned = [Position {
+        term: 1 << 32 | 1 << 30,
+        index: 20,
+    }; LOGS];
+    for is_emptied in [false, true] {
+        let mut scene = Scene::new(Position::GENESIS);
+        let vault = &mut scene.vault;
+        vault.journal.found.marks.logs = abandoned;
+        if !is_emptied {
+            vault.journal.found.copies = abandoned;
+        }
+        let frame = RaftFrame {
+            era: 1,
+            order: OrderId([1; _]),
+            from: incarnation(1, 0, 0),
+            to: vault.cx.me,
+            term: 1 << 32 | 1,
+            at: Position::default(),
+            commit: Position::default(),
+            backed: true,
+            saved: 0,
+            kind: Kind::Heartbeat,
+        };
+        vault.receive(1, Frame::Log(0, LogFrame::Raft(frame)));
+        assert_eq!(vault.logs[0].consensus.view().leader, None);
+        assert_eq!(vault.has_halted(), !is_emptied);
+        assert_eq!(matches!(scene.jobs()[..], [Job::Promise(2)]), is_emptied);
+    }
+}
+
 /// See `journal/bugs/second-signing.md`.
 #[test]
 fn substitutes_count_only_on_tpms_beside_most_of_those_named_and_on_the_copies_that_were_shown() {
