@@ -27,7 +27,7 @@ Release 0.1.0 also kept each other lane's last hold for good, and the first fix 
 
 **Fix.** A lane now lists every hold that it forgets, and home tallies those again. That is all that 0.1.0 kept, and each earlier hold too that lasted five seconds. As in 0.1.0, a guess that only home held goes with home.
 
-**Cost.** By arithmetic, 25 to 70 bytes for good for each such hold. After a rollback, home's accounts wait until every account with a lost guess has been read, and for good if no box can read one.
+**Cost.** By arithmetic, 25 to 70 bytes for good for each such hold. After a rollback, home's accounts wait until every account with a lost guess has been read, or [has proved unreadable](lost-page-blocks-a-relocking.md).
 
 **Test.** `a_late_rollback_of_home_alone_leaves_the_other_lanes_last_guesses_counted`, and the next two. On processes, `a_rollback_of_one_log_gives_back_no_guess_that_another_has_held`.
 

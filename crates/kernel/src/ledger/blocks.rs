@@ -87,7 +87,7 @@ impl Ledger {
         );
         if at.era() != self.tip.through.era() {
             // Boxes that were converted from an earlier release at different entries are alike from here on.
-            let is_converted = self.standing.awaits_takeover;
+            let is_converted = self.awaits_takeover();
             self.progress.schedule.begin_era(&self.sizes, is_converted);
             (self.progress.blocks, self.progress.digest) = (0, 0);
         }

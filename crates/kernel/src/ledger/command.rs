@@ -17,6 +17,7 @@ pub use crate::ledger::rule::{Attempt, Matched};
 use crate::ledger::stamps::Stamps;
 use crate::ledger::takeover::{Recall, Takeover};
 use crate::ledger::tallies::WrongTry;
+use crate::ledger::tombstones::Tombstone;
 use crate::ledger::versions::Closure;
 
 #[derive(Serialize, Deserialize)]
@@ -176,8 +177,9 @@ pub(crate) struct Forget {
 pub(crate) struct Relocked {
     /// How many lists of tombstones its proposer knew of.
     pub lists: u64,
-    /// By then all their accounts were locked at home.
+    /// By then home had made up for all of them, but for those whose accounts could not be read.
     pub floors: Stamps,
+    pub unread: Vec<Tombstone>,
 }
 
 /// Asks a lane to take a wrong try off its allowance.

@@ -284,7 +284,7 @@ impl Ledger {
 
     /// A box that replays the changes of all later entries has this very lane. It goes by [`super::Standing`] alone.
     pub(crate) fn lanes_need_chain_after(&self) -> u64 {
-        if self.standing.awaits_takeover {
+        if self.awaits_takeover() {
             return 0;
         }
         let rows = self.standing.forgotten.rows_after();

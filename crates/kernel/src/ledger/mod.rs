@@ -64,6 +64,7 @@ use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;
 use self::rulings::{Enrolling, NoRecord::Unsettled, Ruling};
 use self::stamps::{Carried, Stamp, Stamps};
+use self::tombstones::Tombstone;
 pub(crate) use self::versions::{Closure, DELETED};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
@@ -113,7 +114,16 @@ pub(crate) struct Standing {
     horizon: [Position; LOGS],
     pub forgotten: Forgotten,
     pub charges: Generations,
-    awaits_takeover: bool,
+    unfinished: Unfinished,
+}
+
+/// Format 5 has the first two, as a `bool`.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+enum Unfinished {
+    #[default]
+    Nothing,
+    Takeover,
+    Relocking(Vec<Tombstone>),
 }
 
 /// Of the batch that is being ruled on.

@@ -12,7 +12,7 @@ use super::budgets::Totals;
 use super::command::Command;
 use super::lanes::{LaneChange, LaneHead};
 use super::stamps::Stamp;
-use super::{Committed, Ledger};
+use super::{Committed, Ledger, Unfinished};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 
@@ -31,17 +31,21 @@ pub(crate) struct Takeover {
 }
 
 impl Ledger {
+    pub(super) fn awaits_takeover(&self) -> bool {
+        self.standing.unfinished == Unfinished::Takeover
+    }
+
     pub(super) fn must_wait_for_takeover(&self, command: &Command) -> bool {
         let may_pass = matches!(
             command,
             Command::Recall(_) | Command::Takeover(_) | Command::Enact(_)
         );
-        self.standing.awaits_takeover && !self.batch.is_translated && !may_pass
+        self.awaits_takeover() && !self.batch.is_translated && !may_pass
     }
 
     /// As with heads, a row that has changed since the batch's stamp is in memory, and comes first.
     pub(super) fn recall(&mut self, recall: Committed<Recall>) {
-        (self.batch.is_translated, self.standing.awaits_takeover) = (true, true);
+        (self.batch.is_translated, self.standing.unfinished) = (true, Unfinished::Takeover);
         let mut is_known = false;
         for change in &recall.0 {
             if let LaneChange::Row(row) = change {
@@ -55,7 +59,7 @@ impl Ledger {
 
     /// For a leader that has applied an entry of its own term, and so all the translated ones.
     pub(crate) fn next_takeover(&self) -> Option<Command> {
-        self.standing.awaits_takeover.then(|| {
+        self.awaits_takeover().then(|| {
             let keep = self.lanes.rows().filter(|it| it.changed != FINISHED);
             Command::Takeover(Box::new(Takeover {
                 totals: self.standing.totals,
@@ -73,9 +77,10 @@ impl Ledger {
 
     /// It is a `Forget` of everything. Whoever has applied an entry of this era at home has seen all that the old release did.
     pub(super) fn take_over(&mut self, takeover: Committed<Takeover>) {
-        if !std::mem::take(&mut self.standing.awaits_takeover) {
+        if !self.awaits_takeover() {
             return;
         }
+        self.standing.unfinished = Unfinished::Nothing;
         let Stamp { era, index } = self.stamp();
         (self.standing.totals, self.standing.charges) = (takeover.totals, Default::default());
         self.standing.forgotten = Default::default();

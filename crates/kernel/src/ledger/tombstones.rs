@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::command::{Forget, Relocked};
 use super::stamps::{Stamp, Stamps};
 use super::versions::DELETED;
-use super::{Committed, Ledger};
+use super::{Committed, Ledger, Unfinished};
 use crate::base::encode;
 use crate::base::hardware::Position;
+use crate::base::tuning::MAX_KEPT_ROWS;
 use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{AccountHash, TryId};
 use crate::segments::{Key, Record, Row};
@@ -20,6 +21,9 @@ use crate::store::Stored;
 
 /// So many accounts fit in a row, beside the longest floors. So do so many wrong tries.
 const IN_A_LIST: (usize, usize) = (14, 8);
+
+/// A wrong try of that account, or else its lock.
+pub(crate) type Tombstone = (AccountHash, Option<TryId>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tombstones {
@@ -99,9 +103,21 @@ impl Ledger {
             && (index > now.index || self.tip.term_at(index).is_some_and(is_of_another_era))
     }
 
+    /// Home may lack these though the floors stand, since their accounts could not be read after a rollback.
+    pub(crate) fn unread_tombstones(&self) -> &[Tombstone] {
+        match &self.standing.unfinished {
+            Unfinished::Relocking(unread) => unread,
+            Unfinished::Nothing | Unfinished::Takeover => &[],
+        }
+    }
+
     pub(super) fn relocked(&mut self, relocked: Committed<Relocked>) {
-        if relocked.lists == self.standing.forgotten.lists {
+        let mut unread = [self.unread_tombstones(), &relocked.unread].concat();
+        unread.sort_unstable_by_key(|(account, id)| (*account, id.map(|it| it.0)));
+        unread.dedup();
+        if relocked.lists == self.standing.forgotten.lists && unread.len() <= MAX_KEPT_ROWS {
             self.standing.forgotten.raise_floors(relocked.floors);
+            self.standing.unfinished = Unfinished::Relocking(unread);
         }
     }
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::relocking::Relocking;
-pub(super) use self::relocking::{fence_a_lockout, may_lack_locks};
+pub(super) use self::relocking::{fence_a_lockout, may_lack_locks, relock_late};
 use super::lanes::{report_fence, settle, views};
 use super::tallying::{shut, tally};
 use crate::base::LOGS;

@@ -45,7 +45,7 @@ pub(crate) use self::closing::Closing;
 pub(crate) use self::dating::Grant;
 use self::dating::Witnesses;
 pub(crate) use self::forgetting::Forgetting;
-use self::forgetting::{fence_a_lockout, may_lack_locks};
+use self::forgetting::{fence_a_lockout, may_lack_locks, relock_late};
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, quick_sites, report_fence, settle};
 pub(crate) use self::moving::{Asked, Moving};
@@ -184,7 +184,9 @@ impl Operation {
     }
 
     fn begin(&self, scene: &mut Scene) -> Next {
-        if may_lack_locks(scene.logs, scene.account.home()) {
+        if may_lack_locks(scene.logs, scene.account.home())
+            || relock_late(scene.cx, scene.logs, &scene.head)
+        {
             return Next::Defer;
         }
         report_fence(scene.cx, scene.logs, &scene.head);

@@ -10,6 +10,7 @@ use crate::base::LOGS;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::{MAX_CONVERTED_LANE_ROWS, MAX_KEPT_ROWS};
 use crate::keys::{AccountHash, Keys};
+use crate::ledger::Unfinished;
 use crate::ledger::head::{Fact, Head};
 use crate::ledger::history::Tip;
 use crate::ledger::lanes::LaneHead;
@@ -167,7 +168,7 @@ impl Replayed {
         unfinished
             .chain(retried)
             .for_each(|row| ledger.put_lane_head(*row));
-        ledger.standing.awaits_takeover = true;
+        ledger.standing.unfinished = Unfinished::Takeover;
         ledger.store.changes.extend(sorted[log].named.text());
         origin
             .write_block_after(disk, keys, ledger, (after, tip))

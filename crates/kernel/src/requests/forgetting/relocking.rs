@@ -4,12 +4,15 @@
 //! the entry at such a lane's floor, its requests wait, and the lane forgets nothing more. A box goes through the lists,
 //! from the newest back to one whose floors all stand, and has home delete each account that is not locked, and tally
 //! each try that it lacks. Then it raises the floors. Only that ends the wait, so the work outlasts any restart.
+//!
+//! An account that cannot be read must not hold up the others. The lane keeps its tombstones in memory, for the first
+//! request that can read it.
 
 use std::collections::BTreeMap;
 
 use super::Needed;
 use crate::base::LOGS;
-use crate::base::tuning::{MAX_LOOKUPS, RETRY_TICKS};
+use crate::base::tuning::{MAX_KEPT_ROWS, MAX_LOOKUPS, ORPHAN_TICKS, RETRY_TICKS};
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::DELETED;
@@ -57,6 +60,21 @@ pub(in crate::requests) fn may_lack_locks(logs: &Logs, home: usize) -> bool {
     })
 }
 
+/// Proposes whatever this account lacks because it could not be read after a rollback, and says if there is any.
+pub(in crate::requests) fn relock_late(cx: &Context, logs: &mut Logs, head: &Head) -> bool {
+    (0..LOGS).any(|lane| {
+        let all = logs[lane].ledger.unread_tombstones().iter();
+        let owed = all.filter(|(account, it)| *account == head.account && lacks(head, *it));
+        let owed = Vec::from_iter(owed.map(|(_, it)| *it));
+        make_up_for(cx, logs, lane, head, &owed);
+        !owed.is_empty()
+    })
+}
+
+fn lacks(head: &Head, wrong: Option<TryId>) -> bool {
+    head.lacks_cause_of(DELETED) && wrong.is_none_or(|id| !head.tallies.has(id))
+}
+
 /// One lane's.
 pub(super) struct Relocking {
     /// How many lists the lane had when this began.
@@ -67,6 +85,8 @@ pub(super) struct Relocking {
     pub wanted: BTreeMap<AccountHash, Needed>,
     /// What each of those accounts must show, unless it is locked. `None` is a lock.
     owed: BTreeMap<AccountHash, Vec<Option<TryId>>>,
+    /// For so many ticks of its turns, nothing that is wanted could be read.
+    stalled: u64,
     next_proposal: u64,
 }
 
@@ -83,6 +103,7 @@ impl Relocking {
                 next: lists,
                 wanted: BTreeMap::new(),
                 owed: BTreeMap::new(),
+                stalled: 0,
                 next_proposal: 0,
             })
         });
@@ -96,6 +117,7 @@ impl Relocking {
         lane: usize,
         now: u64,
     ) -> Vec<AccountHash> {
+        self.stalled += 1;
         while self.next > 0 && self.wanted.len() < MAX_LOOKUPS / LOGS {
             self.next -= 1;
             self.want(logs[lane].ledger.key_of_list(self.next));
@@ -112,8 +134,9 @@ impl Relocking {
             }
             let mut owed = self.owed.remove(&account).unwrap_or_default();
             if let Some(head) = &head {
-                owed.retain(|it| it.is_none_or(|id| !head.tallies.has(id)));
-                if owed.is_empty() || !head.lacks_cause_of(DELETED) {
+                self.stalled = 0;
+                owed.retain(|it| lacks(head, *it));
+                if owed.is_empty() {
                     continue;
                 }
             }
@@ -129,11 +152,20 @@ impl Relocking {
             }
             self.wanted.insert(account, needed);
         }
-        if self.next == 0 && self.wanted.is_empty() && self.next_proposal <= now {
+        let has_every_list = self.next == 0 && self.wanted.len() == self.owed.len();
+        let is_over = self.owed.is_empty() || self.stalled > ORPHAN_TICKS;
+        if has_every_list && is_over && self.next_proposal <= now {
             self.next_proposal = now + RETRY_TICKS;
-            let (lists, floors) = (self.lists, logs.each_ref().map(|it| it.ledger.stamp()));
-            let relocked = Command::Relocked(Relocked { lists, floors }.into());
-            logs[lane].proposer.commit(cx, None, relocked);
+            let owed = self.owed.iter();
+            let owed = owed.flat_map(|(account, all)| all.iter().map(|it| (*account, *it)));
+            let relocked = Relocked {
+                lists: self.lists,
+                floors: logs.each_ref().map(|it| it.ledger.stamp()),
+                unread: owed.collect(),
+            };
+            if relocked.unread.len() <= MAX_KEPT_ROWS {
+                (logs[lane].proposer).commit(cx, None, Command::Relocked(relocked.into()));
+            }
         }
         unread
     }
@@ -144,6 +176,7 @@ impl Relocking {
             locked,
             wrong,
         } = list;
+        self.stalled = 0;
         let has_lost = |home: usize| logs[home].ledger.has_lost(floors[home]);
         // Floors only rise, and pass a rollback only once that is made up for.
         if !(0..LOGS).any(has_lost) {

@@ -4,9 +4,11 @@ use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
 use crate::base::hardware::Position;
+use crate::fixtures::MemoryDisk;
 use crate::ledger::DELETED;
 use crate::ledger::command::{Change, Deletion};
 use crate::ledger::rulings::NoRecord;
+use crate::requests::forgetting::may_lack_locks;
 
 const LANE: usize = HOME + 1;
 
@@ -313,4 +315,46 @@ fn a_rollback_to_before_the_enrollment_keeps_the_guess_and_holds_nobody_up() {
         again,
         Decision::Answer(Answer::Enrolled { guesses_left: 9 })
     ));
+}
+
+/// Home goes back to a ledger in which this account is only in a segment, and returns that file. No box can read it.
+fn roll_back_to_a_lost_page(bench: &mut Bench) -> MemoryDisk {
+    let (mut earlier, mut lost) = (Bench::enrolled(), MemoryDisk::default());
+    (earlier.logs[HOME].ledger).shed_everything(&mut lost, &bench.cx.keys);
+    bench.roll_back_home_to(earlier);
+    for _ in 0..OUTCOME_TICKS {
+        bench.look_back(1);
+        bench.commit_everywhere_and_tick();
+    }
+    assert!(!may_lack_locks(&bench.logs, HOME), "all its accounts wait");
+    lost
+}
+
+/// See `journal/bugs/lost-page-blocks-a-relocking.md`.
+#[test]
+fn an_account_on_a_lost_page_holds_up_no_other_and_is_locked_if_the_page_returns() {
+    for end in ENDINGS {
+        let mut bench = Bench::enrolled();
+        bench.restart();
+        end(&mut bench);
+        let lost = roll_back_to_a_lost_page(&mut bench);
+        bench.disk.0.extend(lost.0);
+        bench.restart();
+        let outcome = bench.serve_in_time(trying(RIGHT));
+        assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
+    }
+}
+
+#[test]
+fn such_an_accounts_guesses_are_counted_if_the_page_returns() {
+    let mut bench = Bench::enrolled();
+    bench.restart();
+    for number in 1..=9 {
+        bench.hold(LANE, number);
+        bench.tidy_up();
+    }
+    let lost = roll_back_to_a_lost_page(&mut bench);
+    bench.disk.0.extend(lost.0);
+    bench.restart();
+    assert_eq!(guesses_left(bench.serve_in_time(trying(RIGHT))), Some(1));
 }
