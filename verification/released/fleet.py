@@ -1,6 +1,8 @@
 """A local fleet, driven only through the commands of the release that runs it."""
 
 import json
+import os
+import signal
 import subprocess
 import time
 import urllib.request
@@ -57,7 +59,22 @@ class Fleet:
             assert up.stdout
             line = up.stdout.readline()
             assert line.startswith("ready"), line
+            if rtt_ms:
+                # Whoever times a power cut must know who leads, and leaders move for some seconds.
+                wait("each site leads its log", lambda: self.each("leader") == list(range(LOGS)))
             yield
+
+    @contextmanager
+    def only_gateway(self, site: int) -> Iterator[None]:
+        """Pauses the other sites' gateways until the block ends."""
+        others = [it["pid"] for it in self.read("gateways.json") if it["site"] != site]
+        for pid in others:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in others:
+                os.kill(pid, signal.SIGCONT)
 
     def read(self, name: str) -> Any:
         return json.loads((self.folder / name).read_text())

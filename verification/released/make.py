@@ -20,10 +20,6 @@ FAR_MS = 600
 TYPO = "not-the-password"
 
 
-class LacksAState(Exception):
-    """The release's power cuts did not leave a state that the tests need."""
-
-
 def key_of(words: str) -> str:
     return hashlib.sha256(words.encode()).hexdigest()
 
@@ -34,6 +30,7 @@ class Story:
     def __init__(self, fleet: Fleet) -> None:
         self.fleet = fleet
         self.accounts: dict[str, Json] = {}
+        self.enrollments = 0
 
     def request(self, op: str, name: str, *fields: str) -> Json:
         known = {field: self.accounts[name][field] for field in fields}
@@ -46,6 +43,7 @@ class Story:
             account.update(status="active", password=f"plum-{key[:8]}", key=key)
         requests = [self.request("enroll", it, "password", "key") for it in names]
         self.fleet.ask(requests, "enrolled")
+        self.enrollments += len(names)
 
     def mistype(self, times: dict[str, int]) -> None:
         tries = []
@@ -82,33 +80,40 @@ class Story:
         for kind in ("locked", "deleted"):
             self.accounts[f"{stage}-{kind}"].update(status="locked", guesses_left=0)
 
-    def change_until_committed(self, name: str) -> None:
-        """Kills the phone as soon as a box shows the first step of its change."""
+    def enroll_and_locate(self, name: str) -> int:
+        """Returns the account's home log."""
+        fleet = self.fleet
+        wait("box 0 knows every account", lambda: sum(fleet.each("enrollments")) == self.enrollments)
+        before = fleet.each("enrollments")
+        self.enroll(name)
+        wait("box 0 knows of this one", lambda: fleet.each("enrollments") != before)
+        return next(log for log, count in enumerate(fleet.each("enrollments")) if count > before[log])
+
+    def change_until_committed(self, name: str, home: int) -> None:
+        """Kills the phone as soon as home's leader has committed the first step of its change.
+
+        Any box that has the call takes the second step once it hears of the first, and a waiting phone calls every
+        site. So only one site gets the call, and it is not the leader's.
+        """
         fleet, account = self.fleet, self.accounts[name]
         old, new = account["password"], account["password"] + "x"
-
-        def writes() -> int:
-            return max(fleet.spent(WRITES, box) for box in range(BOXES))
-
-        before = writes()
-        # A box that leads a lane would log the second step at once, and 0.2.0 would then finish the change by itself.
-        site = min(range(BOXES), key=fleet.each("leader").count)
+        leader = fleet.each("leader")[home]
+        site = (leader + 1) % BOXES
+        before = fleet.logs(leader)[home]["spent"][WRITES]
         who = ["--dir", fleet.folder, "--account", name, "--password-stdin", "--site", site, "--https-only"]
-        with fleet.begun("change-password", *who, stdin=f"{old}\n{new}\n") as phone:
+        with fleet.only_gateway(site), fleet.begun("change-password", *who, stdin=f"{old}\n{new}\n") as phone:
             assert phone.stdout
             line = next(line for line in phone.stdout if "--after" in line)
             account.update(old_password=old, password=new, receipt=line.split()[-1])
-            wait("the change is committed", lambda: writes() > before)
+            wait("the change is committed", lambda: fleet.logs(leader)[home]["spent"][WRITES] > before)
 
     def enroll_far_from(self, box: int) -> str:
         """Enrolls accounts until one's home log is led by another box."""
         while True:
-            name, before = f"held-{len(self.accounts)}", self.fleet.logs(box)
-            self.enroll(name)
-            time.sleep(2 * FAR_MS / 1000)
-            for old, new in zip(before, self.fleet.logs(box), strict=True):
-                if new["enrollments"] > old["enrollments"] and new["leader"] != box:
-                    return name
+            name = f"held-{len(self.accounts)}"
+            home = self.enroll_and_locate(name)
+            if self.fleet.each("leader", box)[home] != box:
+                return name
 
     def mistype_until_held(self) -> None:
         """Returns while the tally is on its way from the lane to the home log."""
@@ -201,16 +206,17 @@ def make(fleet: Fleet, out: Path, successor: Path | None, closed: bool) -> Json:
     story = Story(fleet)
     with fleet.powered():
         story.every_kind("early")
-        story.enroll("restless", "settled", "early-unsettled", "late-unsettled")
+        story.enroll("restless")
+        homes = {name: story.enroll_and_locate(name) for name in ("settled", "early-unsettled", "late-unsettled")}
         story.mistype({"early-unsettled": 7})
         for _ in range(10):
             story.set_password("change_password", "restless", "password")
-        story.change_until_committed("settled")
+        story.change_until_committed("settled", homes["settled"])
         fleet.ask([story.request("status", "settled")], "active")
         if closed:
             wait_for_closing(fleet)
     with fleet.powered(FAR_MS):
-        story.change_until_committed("early-unsettled")
+        story.change_until_committed("early-unsettled", homes["early-unsettled"])
     with fleet.powered():
         amend_the_charter(fleet)
         if successor:
@@ -230,7 +236,7 @@ def make(fleet: Fleet, out: Path, successor: Path | None, closed: bool) -> Json:
         fetch = ["statement", "fetch", "--admin", fleet.read("boxes.json")[0]["admin"]]
         fleet.run(*fetch, "--nonce", "kept", out / "statement.json")
     with fleet.powered(FAR_MS):
-        story.change_until_committed("late-unsettled")
+        story.change_until_committed("late-unsettled", homes["late-unsettled"])
     with fleet.powered():
         story.every_kind("late")
     with fleet.powered(FAR_MS):
@@ -239,6 +245,7 @@ def make(fleet: Fleet, out: Path, successor: Path | None, closed: bool) -> Json:
         story.mistype({"missed": 1, "early-changed": 1})
         story.set_password("change_password", "early-changed", "password")
         story.mistype_until_held()
+        assert not fleet.logs(BEHIND), "no box is behind"
     return story.accounts
 
 
@@ -257,17 +264,12 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
     deleted = sum(name.endswith("-deleted") for name in accounts)
     typos = sum(10 - it["guesses_left"] for it in accounts.values()) - 9 * deleted
 
-    def sizes(box: int) -> int:
-        return sum(it.stat().st_size for it in fleet.home(box).glob("disk/journal-*"))
-
     def lacks_one_tally() -> bool:
         logs = fleet.logs()
         is_open = all(it["seated"] and it["applied"] >= it["copy"]["index"] for it in logs)
         return is_open and sum(it["wrong_guesses"] for it in logs) == typos - 1
 
     assert keeps_tables(fleet) or any(fleet.home(0).glob("disk/segment-*")), "there is no segment"
-    if sizes(BEHIND) >= sizes(0):
-        raise LacksAState("no box is behind")
     with fleet.powered(meanwhile=lambda: wait("a hold is untallied", lacks_one_tally)):
         wait("it is tallied", lambda: sum(fleet.each("wrong_guesses")) == typos)
         for box in range(BOXES) if keeps_tables(fleet) else []:
@@ -285,8 +287,7 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
         for name in ["early-unsettled"] * keeps_tables(fleet) + ["late-unsettled"]:
             entries = entries_for_status(fleet, name)
             print(f"A status took {entries} entries for {name}, and usually {usual}.")
-            if entries <= usual:
-                raise LacksAState(f"{name} was settled")
+            assert entries > usual, f"{name} was settled"
     return logs
 
 
@@ -306,16 +307,6 @@ def main() -> None:
         help="wait ten minutes, until the first locked accounts are closed",
     )
     args = parser.parse_args()
-    for _ in range(3):
-        try:
-            return make_and_prove(args)
-        except LacksAState as error:
-            print(f"Making another fleet, since {error}.")
-            shutil.rmtree(args.out)
-    make_and_prove(args)
-
-
-def make_and_prove(args: argparse.Namespace) -> None:
     out, chip = args.out.absolute(), "tpm" if args.tpm else "file"
     out.mkdir()
     folder = out / "test-fleet"
