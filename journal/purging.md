@@ -37,8 +37,8 @@ At first it also blanked a record that a change of password had replaced, as 0.1
 ## What is left
 
 - The journal keeps a record for up to ten minutes after it was written, as in 0.1.0.
-- A file that the box does not stand on is not purged. It is removed within seconds, unless it may have the last copy of a lost page.
+- A segment that the box does not stand on is not purged. It is removed within seconds, unless it may have the last copy of a lost page.
 - A call that reads a page in the microsecond of its overwrite sees damage. It goes to another box, and the segment is read again.
-- A rollback can undo an erasure whose blank survives in an older segment. A box with that blank counts as whole, and refuses the account, which was meant to be gone.
+- A rollback can undo an erasure whose blank survives in an older segment. A box with that blank [counts as whole](bugs/blank-outlives-a-rollback.md), and refuses the account, which was meant to be gone.
 - Release 0.2.0 ignores `overwrites-LOG`. After a power cut, start a box once on this release before taking it back.
 - The drive may keep the old sectors. Only [the end of the epoch](epoch-keys.md) reaches those, and copies.
