@@ -130,8 +130,8 @@ impl HeldChip {
             return Self::stand_in(path, key, patience);
         }
         let home = Home::of(path).map_err(ChipError::at(path))?;
-        let has_moved = marks.current().marks.era > 0
-            && marks.trailer.home.is_some_and(|it| !home.is_still(&it));
+        let has_moved =
+            membership.is_some() && marks.trailer.home.is_some_and(|it| !home.is_still(&it));
         if !has_moved {
             marks.trailer.home = Some(home);
         }
