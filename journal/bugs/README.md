@@ -375,6 +375,11 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Ceremonies and tools
 
+- [An order retired a chip while a restart counted on it](order-beside-a-restart.md)
+- [`fleet restart` waited for a seat that had been removed](restart-awaits-a-removed-seat.md)
+- [A leftover file had the runbook shred a serving chip](leftover-chip-file.md)
+- [The steps after a theft failed for two kinds of seat](theft-of-the-last-or-a-coming-seat.md)
+- [A reopening counted on a box that could not link](reopening-counts-an-old-release.md)
 - [Changes to configs were not followed, or not reported](configs-are-half-reread.md)
 - [Errors quoted files of secrets](errors-quote-secrets.md)
 - [The documented founding installed boxes that could not start](install-leaves-a-crash-loop.md)

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use hushvault_lab::{folder::Folder, local};
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::files;
-use hushvault_ops::operate::{Operator, Restart};
+use hushvault_ops::operate::{Operator, Restart, Restarted};
 use hushvault_protocol::fleet::FleetFile;
 
 #[derive(clap::Subcommand)]
@@ -137,15 +137,16 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
     };
     for seat in seats.into_iter().filter(|seat| !args.skip.contains(seat)) {
         let started = Instant::now();
-        restart
+        let restarted = restart
             .one(seat, async || {
                 args.restart_box(seat, &operator.admins.ports[seat]).await
             })
             .await?;
-        println!(
-            "box {seat} is back after {:.1} s",
-            started.elapsed().as_secs_f32()
-        );
+        let seconds = started.elapsed().as_secs_f32();
+        match restarted {
+            Restarted::Back => println!("box {seat} is back after {seconds:.1} s"),
+            Restarted::Vacant => println!("seat {seat} is vacant"),
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

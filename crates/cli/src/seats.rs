@@ -37,7 +37,7 @@ impl Changes {
             seats.add(seat, holder)?;
         }
         for (seat, chip) in self.replace {
-            seats.holder(seat)?.chip = chip;
+            seats.replace(seat, chip)?;
         }
         for (seat, site) in self.moves {
             seats.holder(seat)?.site = site;

@@ -16,3 +16,4 @@ pub mod machine;
 pub mod operate;
 pub mod pepper;
 pub mod probe;
+mod turn;

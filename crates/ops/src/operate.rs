@@ -3,5 +3,5 @@
 mod restart;
 mod standing;
 
-pub use self::restart::Restart;
+pub use self::restart::{Restart, Restarted};
 pub use self::standing::{BoxStanding, Operator, Standing};

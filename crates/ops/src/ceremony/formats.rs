@@ -36,6 +36,10 @@ impl<'a> Readers<'a> {
         }
     }
 
+    pub fn behind(&self) -> BTreeSet<Seat> {
+        seats(&self.unable)
+    }
+
     fn unready(&self) -> Vec<Seat> {
         let able = &seats(&self.able) - &seats(&self.unable);
         let all = self.in_force.keyholders().map(|(seat, _)| seat);

@@ -26,6 +26,7 @@ use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, check_lapse, serv
 use super::seats::{Outlook, Progress};
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
+use crate::turn::Turn;
 
 const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -111,13 +112,24 @@ impl OrderFile {
         let (report, _) = admins.latest_report(None).await.context(NO_BOX)?;
         let (witnesses, heard) = hear_when_closed(admins).await?;
         let (statuses, in_force) = by_seat(heard.clone())?;
-        let mut order = draft(
-            in_force.fleet,
-            &in_force.charter,
-            &statuses,
-            without,
-            may_be_inexact,
-        )?;
+        let draft_without = |seats: &BTreeSet<Seat>| {
+            draft(
+                in_force.fleet,
+                &in_force.charter,
+                &statuses,
+                seats,
+                may_be_inexact,
+            )
+        };
+        let mut order = draft_without(without)?;
+        let reports = admins.signed_reports(None).await.into_iter();
+        let behind = Readers::of(in_force.format, &in_force, reports.map(|(_, it)| it)).behind();
+        ensure!(
+            draft_without(&(without | &behind)).is_ok(),
+            "seats {:?} run a release that does not know format {}, and the vault cannot open without them; upgrade those boxes first",
+            Vec::from_iter(&behind),
+            in_force.format
+        );
         check_commits(&order, &heard)?;
         for file in after {
             let Paper::Amendment(signed) = file.paper else {
@@ -316,7 +328,10 @@ impl OrderFile {
             Paper::Reopening(signed) => reopen(admins, signed, &self.witnesses()?).await,
             Paper::Former(_) => bail!(FormerReopening::VOID),
             Paper::Amendment(signed) => {
-                amend(admins, signed, &self.witnesses).await?;
+                let turn = Turn::at(admins);
+                let amended = amend(admins, &turn, signed, &self.witnesses).await;
+                turn.release().await;
+                amended?;
                 if retires_a_release(&signed.order, &self.status()?.in_force) {
                     await_erasure(admins, signed.order.serial).await?;
                 }
@@ -490,6 +505,7 @@ fn with_advice_on_signers(why: &str) -> String {
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
 async fn amend(
     admins: &Admins,
+    turn: &Turn<'_>,
     signed: &Signed<Amendment>,
     shown: &[SignedFile<Report>],
 ) -> Result<()> {
@@ -513,6 +529,13 @@ async fn amend(
                 return Ok(());
             }
             Some(_) => {}
+            None if !was_taken && meets_a_restart(turn, &signed.order, &in_force.charter).await => {
+                turn.release().await;
+                ensure!(
+                    Instant::now() < deadline,
+                    "a `fleet restart` is at work, and counts on the boxes as they are; submit this once it has ended"
+                )
+            }
             None if ends_the_majority(&signed.order, &in_force.charter, &statuses) => {
                 ensure!(Instant::now() < deadline, OrderError::TooFewVotes)
             }
@@ -643,6 +666,14 @@ fn ends_the_majority(amendment: &Amendment, charter: &Charter, statuses: &[Statu
     // If none is ready, their own refusal says more.
     statuses.iter().any(|status| status.ready)
         && !has_serving_majority(charter, all_but(&[seat].into(), statuses))
+}
+
+/// An order that can take a box away takes the restarts' lock. Boxes that do not answer hold it up no more than they do otherwise.
+async fn meets_a_restart(turn: &Turn<'_>, amendment: &Amendment, charter: &Charter) -> bool {
+    use Provision::{NewChip, Releases, Seats};
+    let seats = Vec::from_iter(charter.all_seats().map(usize::from));
+    matches!(amendment.change, NewChip { .. } | Seats(_) | Releases(_))
+        && turn.claim(&seats).await.refused > seats.len() / 2
 }
 
 async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {

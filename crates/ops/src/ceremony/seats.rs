@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hushvault_kernel::amendment::{Amendment, InForce};
-use hushvault_kernel::charter::SeatHolder;
+use hushvault_kernel::charter::{PublicKey, SeatHolder};
 use hushvault_kernel::seating::Target;
 use hushvault_kernel::{Seat, Status};
 use serde::Serialize;
@@ -18,6 +18,7 @@ pub(super) const GLANCE: Duration = Duration::from_millis(250);
 /// A target in the making.
 pub struct Reseating {
     pub target: Target,
+    in_force: InForce,
 }
 
 impl Reseating {
@@ -26,9 +27,9 @@ impl Reseating {
         let in_force = in_force(admins).await?;
         let target = match from_here {
             true => Target::of(&in_force.after_its_step().charter),
-            false => in_force.target,
+            false => in_force.target.clone(),
         };
-        Ok(Self { target })
+        Ok(Self { target, in_force })
     }
 
     pub fn add(&mut self, seat: Seat, holder: SeatHolder) -> Result<()> {
@@ -48,7 +49,24 @@ impl Reseating {
             .with_context(|| format!("seat {seat} is vacant, or is to be removed already"))
     }
 
+    pub fn replace(&mut self, seat: Seat, chip: PublicKey) -> Result<()> {
+        let has_it = |seats: &Target| seats.get(seat).is_some_and(|it| it.chip == chip);
+        ensure!(
+            !has_it(&self.in_force.target) || !has_it(&Target::of(&self.in_force.charter)),
+            "seat {seat} has that chip already; if its HOST.chip was left behind, remove that file and propose again"
+        );
+        self.holder(seat)?.chip = chip;
+        Ok(())
+    }
+
     pub fn remove(&mut self, seat: Seat) -> Result<()> {
+        // A seat that was still to come has gone with the last target.
+        if self.in_force.target.get(seat).is_some()
+            && self.in_force.charter.site_of(seat).is_none()
+            && self.target.get(seat).is_none()
+        {
+            return Ok(());
+        }
         self.holder(seat)?;
         self.target.0[usize::from(seat)] = None;
         Ok(())

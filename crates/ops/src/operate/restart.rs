@@ -4,10 +4,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join_all;
 use hushvault_kernel::{Seat, are_connected};
 
 use super::{BoxStanding, Operator, Standing};
+use crate::turn::Turn;
 
 const GLANCE: Duration = Duration::from_millis(100);
 /// Well within the 30 s for which a box keeps the lock.
@@ -22,56 +22,54 @@ pub struct Restart<'a> {
     pub patience: Duration,
 }
 
+pub enum Restarted {
+    Back,
+    /// An order may remove a seat at any point of a run.
+    Vacant,
+}
+
 impl Restart<'_> {
     /// Runs `restart` once it is safe, and returns when a new incarnation holds the seat in every log.
     ///
-    /// Two runs at once would each count on the other's box. So the look that decides is taken under a lock on a
-    /// majority of the boxes, which is kept until the box is back.
-    pub async fn one(&self, seat: usize, restart: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
-        let run = rand::random();
-        let seats = self.wait_for_lock(seat, run).await?;
+    /// The look that decides is taken under a lock on a majority of the boxes, which is kept until the box is back.
+    pub async fn one(
+        &self,
+        seat: usize,
+        restart: impl AsyncFnOnce() -> Result<()>,
+    ) -> Result<Restarted> {
+        let turn = Turn::at(&self.operator.admins);
+        let seats = self.wait_for_lock(seat, &turn).await?;
         let renew = async {
             loop {
                 tokio::time::sleep(RENEWAL).await;
-                self.lock(&seats, run).await;
+                turn.claim(&seats).await;
             }
         };
         let done = tokio::select! {
             done = self.under_lock(seat, restart) => done,
             never = renew => never,
         };
-        self.unlock(run).await;
+        turn.release().await;
         done
     }
 
     /// Returns the seats that have a vote.
-    async fn wait_for_lock(&self, seat: usize, run: u64) -> Result<Vec<usize>> {
+    async fn wait_for_lock(&self, seat: usize, turn: &Turn<'_>) -> Result<Vec<usize>> {
         let started = Instant::now();
         loop {
             // Without a majority there is no lock to be had, and this says why.
             let seats = self.until_safe(seat).await?.seats();
-            if self.lock(&seats, run).await {
+            if turn.claim(&seats).await.granted > seats.len() / 2 {
                 return Ok(seats);
             }
-            self.unlock(run).await;
+            turn.release().await;
             ensure!(
                 started.elapsed() < self.patience,
-                "it is not safe to restart box {seat}, since another `fleet restart` is at work"
+                "it is not safe to restart box {seat}, since another `fleet restart` is at work, or an `order submit`"
             );
             // Rivals that have split the boxes between them must not come back in step.
             tokio::time::sleep(GLANCE * rand::random_range(1..10)).await;
         }
-    }
-
-    async fn lock(&self, seats: &[usize], run: u64) -> bool {
-        let ports = seats.iter().map(|seat| &self.operator.admins.ports[*seat]);
-        let answers = join_all(ports.map(|it| it.ask::<bool>("/lock-restarts", run))).await;
-        answers.into_iter().flatten().filter(|held| *held).count() > seats.len() / 2
-    }
-
-    async fn unlock(&self, run: u64) {
-        let ports = self.operator.admins.ports.iter();
-        join_all(ports.map(|it| it.ask::<()>("/unlock-restarts", run))).await;
     }
 
     async fn until_safe(&self, seat: usize) -> Result<Standing> {
@@ -84,8 +82,12 @@ impl Restart<'_> {
         &self,
         seat: usize,
         restart: impl AsyncFnOnce() -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Restarted> {
+        let is_vacant = |it: &Standing| it.serves && it.boxes[seat].site.is_none();
         let before = self.until_safe(seat).await?;
+        if is_vacant(&before) {
+            return Ok(Restarted::Vacant);
+        }
         let commanded = Instant::now();
         restart().await?;
         // A box that did not answer may have been running all the same, and the command may return before it stops.
@@ -95,7 +97,7 @@ impl Restart<'_> {
         };
         let back = |standing: &Standing| {
             let new = &standing.boxes[seat];
-            new.ready && is_new(new) && !standing.swapping
+            (new.ready && is_new(new) || is_vacant(standing)) && !standing.swapping
         };
         let otherwise = |standing: &Standing| {
             let new = &standing.boxes[seat];
@@ -109,7 +111,10 @@ impl Restart<'_> {
                 format!("box {seat} has not come back")
             }
         };
-        self.until(otherwise, back).await.map(drop)
+        Ok(match is_vacant(&self.until(otherwise, back).await?) {
+            true => Restarted::Vacant,
+            false => Restarted::Back,
+        })
     }
 
     async fn until(

@@ -18,7 +18,11 @@ async fn a_stolen_box_is_retired_and_every_disk_is_rewritten_under_a_key_that_it
             "export ADMINS={admins} SEAT=4 NEW=new\ntimeout 300 sh <<'END'\n{lines}END"
         )))
     };
+    let hosts = "echo - - - - new > hosts && touch gateways && echo 'peers = []' > config.toml";
+    stdout_of(desk.run(hosts));
     follow("new-chip");
+    // Only the lower seat of a pair dials, so the last seat gets no link until the others have its address.
+    assert_says(&stdout_of(desk.run("cat config.toml")), "new:7001");
     fs::rename(new.join(CHIP), folder.chip(4)).unwrap();
     one.restart().unwrap();
     for custodian in FOUNDERS {
