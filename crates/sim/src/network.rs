@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::{MAX_FRAME, Seat, Wire};
-use hushvault_twin::inside::is_detour;
+use hushvault_twin::inside::{is_detour, is_inventory};
 
 use super::agenda::{millis, seconds};
 use super::machine::{Address, Machine};
@@ -21,6 +21,8 @@ pub struct Network {
     pub weather: Weather,
     /// Hosts can always refuse to pass frames on.
     pub drops_detours: bool,
+    /// As between boxes of which one runs release 0.2.0.
+    pub drops_inventories: bool,
     /// For each sender, how late all its frames are.
     pub lags: Vec<Duration>,
     /// For two sites, the lower first, how late all frames between them are.
@@ -45,6 +47,7 @@ impl Network {
             lags: vec![Duration::ZERO; machines],
             slow_links: BTreeMap::new(),
             drops_detours: false,
+            drops_inventories: false,
             straggler: None,
         }
     }
@@ -81,7 +84,9 @@ impl World {
             .probe
             .observe(self.agenda.now(), [sender, to.into(), frame.size()]);
         self.wiretap.overhear(frame.expose(&self.keys));
-        if self.network.drops_detours && is_detour(frame.expose(&self.keys)) {
+        if (self.network.drops_detours && is_detour(frame.expose(&self.keys)))
+            || (self.network.drops_inventories && is_inventory(frame.expose(&self.keys)))
+        {
             return;
         }
         if let Some(address) = self.address(sender).filter(|_| self.plan.load) {

@@ -41,6 +41,10 @@ pub fn is_detour(frame: &[u8]) -> bool {
     matches!(Frame::decode(frame), Some(Frame::Detour { .. }))
 }
 
+pub fn is_inventory(frame: &[u8]) -> bool {
+    matches!(Frame::decode(frame), Some(Frame::Inventory(_)))
+}
+
 /// Whether the frame carries anything of this log or a later one.
 pub fn has_log_from(frame: &[u8], first: usize) -> bool {
     match Frame::decode(frame) {

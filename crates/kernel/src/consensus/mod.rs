@@ -207,13 +207,12 @@ impl Consensus {
         }
     }
 
-    /// A peer's ledger has come to this entry. A box that abstains needs to as well, since it can use no segment from
-    /// beyond its own ledger, and nothing new may commit until it has those.
+    /// Some box's ledger has come to this entry, so it is committed.
     ///
     /// Once this log has an entry of this era, all before it are the named copy's, which no leader of the era lacks.
     pub fn follow_a_ledger(&mut self, at: Position) {
         let last = self.node.memory().last();
-        if self.node.abstains && last.term > first_term(self.node.era) && at.index <= last.index {
+        if last.term > first_term(self.node.era) && at.index <= last.index {
             (self.node.raw.raft.raft_log).maybe_commit(at.index, at.term);
         }
     }

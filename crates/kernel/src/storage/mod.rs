@@ -52,6 +52,8 @@ pub(crate) struct Storage {
     pub lost: Option<Holes>,
     /// Some peer's kernel has lately said that it has no hole.
     pub is_whole_elsewhere: bool,
+    /// Where the last segment that opened here ends, of those from beyond the ledger.
+    last_opened_cut: Position,
     pub gleanings: Gleanings,
     pub is_merging: bool,
     purging: Purging,
@@ -271,6 +273,11 @@ impl Files<'_> {
         self.ledger.store.elusive()
     }
 
+    /// Only a ledger that had come so far can have sealed that segment. Release 0.2.0 gives no other proof.
+    pub(crate) fn last_opened_cut(&self) -> Position {
+        self.storage.last_opened_cut
+    }
+
     /// Whether this segment would fill some of the gap.
     pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
         name.partition.is_some_and(|it| it.contains(gap.partition))
@@ -373,7 +380,12 @@ impl Files<'_> {
             self.ledger.store.purge_anew(partition);
         }
         match survey.content {
-            Some(Content::Segment(segment)) => self.ledger.adopt(*segment),
+            Some(Content::Segment(segment)) => {
+                if name.cut > self.through() {
+                    self.storage.last_opened_cut = name.cut;
+                }
+                self.ledger.adopt(*segment)
+            }
             Some(Content::Block(block)) if self.can_absorb() && self.would_go_on(&name) => {
                 self.storage.is_overdue |= self.ledger.absorb(*block)
             }

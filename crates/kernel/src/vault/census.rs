@@ -224,7 +224,21 @@ impl<H: Host> Vault<H> {
         }
     }
 
+    /// A box can use no segment from beyond its ledger, and lend none from beyond it either. Nothing new may commit until
+    /// the holes are filled, so borrowers and lenders all go as far as any of their ledgers has come.
+    fn level_the_ledgers(&mut self, log: usize, stock: Stock) {
+        let stocks = self.inventories().map(|it| it.stocks[log]);
+        if stocks.chain([stock]).any(|it| it.holes().is_some()) {
+            let mut ends = Vec::from_iter(self.inventories().map(|it| it.through[log]));
+            let own = &mut self.logs[log];
+            ends.extend([own.ledger.tip().through, own.files().last_opened_cut()]);
+            ends.into_iter()
+                .for_each(|at| own.consensus.follow_a_ledger(at));
+        }
+    }
+
     fn take_stock(&mut self, log: usize, stock: Stock) -> Wholeness {
+        self.level_the_ledgers(log, stock);
         if let Some(holes) = stock.holes() {
             let witnesses = self.witnesses(log, holes);
             let before = self.census.lasting[log].filter(|it| it.holes == holes);
@@ -234,9 +248,6 @@ impl<H: Host> Vault<H> {
                 since: before.map_or(self.cx.now, |it| it.since),
                 are_lost: were_lost || witnesses.prove_a_loss,
             });
-            for at in Vec::from_iter(self.inventories().map(|it| it.through[log])) {
-                self.logs[log].consensus.follow_a_ledger(at);
-            }
             let differs = |it: &&Inventory| matches!(it.stocks[log], Stock::Lacks(its) if its.digest != holes.digest);
             let peers = self
                 .inventories()

@@ -1,4 +1,5 @@
 mod last_copies;
+mod uneven_ledgers;
 mod wholeness;
 
 use hushvault_box::policy::Pages;

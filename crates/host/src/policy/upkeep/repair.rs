@@ -21,6 +21,8 @@ pub(super) struct Repair {
     errands: BTreeMap<Partition, Errand>,
     /// Since when nothing has come.
     waiting_since: Duration,
+    /// The log commits nothing. Only a segment from beyond the ledger may then show the kernel that it can go on.
+    pub stands_still: bool,
 }
 
 struct Errand {
@@ -173,7 +175,10 @@ impl Repair {
         let is_ahead = names.iter().any(|it| it.cut > files.through());
         let mut unseen = names.clone();
         unseen.retain(|it| files.would_glean(from, it) && errand.gleaned.get(&from) != Some(&true));
-        names.retain(|it| files.would_fill(errand.gap, it) && !files.has_resealed(it));
+        let leads_on = |it: &Name| self.stands_still && it.cut > files.through();
+        names.retain(|it| {
+            leads_on(it) || (files.would_fill(errand.gap, it) && !files.has_resealed(it))
+        });
         if !errand
             .asking
             .answered(cx, from, names.is_empty() && (is_early || is_ahead))
