@@ -62,6 +62,10 @@ impl Costs {
         Self { links, whole }
     }
 
+    pub fn are_finite(self) -> bool {
+        self.whole < Cost::INFINITE
+    }
+
     /// Of those that are finite.
     pub fn median(all: impl Iterator<Item = Self> + Clone) -> Self {
         let of = |part: fn(Self) -> Cost| {

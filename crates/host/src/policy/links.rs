@@ -30,6 +30,8 @@ pub struct Links {
     /// The journal's average sync, and when the one under way began.
     syncs: Cost,
     syncing_since: Option<u64>,
+    /// When a link that still answers last had a report overdue.
+    stalled_at: u64,
     /// This box's cost and the fleet's median, as of the last tick.
     cost: Costs,
     median: Costs,
@@ -69,6 +71,9 @@ impl Links {
         self.take_samples(at);
         self.peers.retain(|seat, _| at.linked.contains(seat));
         self.reckon_costs(at);
+        if (self.peers.iter()).any(|(seat, it)| it.is_silent(self.clock) && self.answers(*seat)) {
+            self.stalled_at = self.clock;
+        }
         if !self.clock.is_multiple_of(LINK_REPORT_TICKS.into()) {
             return Vec::new();
         }
@@ -132,6 +137,10 @@ impl Links {
     pub fn answers(&self, seat: Seat) -> bool {
         let peer = self.peers.get(&seat);
         peer.is_none_or(|it| self.clock - it.echoed.max(it.proven) <= SOUND_LINK_TICKS.into())
+    }
+
+    pub fn have_just_stalled(&self) -> bool {
+        self.clock - self.stalled_at <= LINK_REPORT_TICKS.into()
     }
 
     /// Whether a report has come since then, or so little before that the next is not overdue.
@@ -249,6 +258,12 @@ impl Links {
             true => Grade::Poor,
             false => self.grade(at, seat),
         }
+    }
+
+    /// Whether its disk or its links are far slower than most. A box that is only rebuilding has a poor grade too.
+    pub fn is_sluggish(&self, at: &Situation, seat: Seat) -> bool {
+        self.reported.get(&seat).is_some_and(|it| it.are_finite())
+            && self.grade(at, seat) == Grade::Poor
     }
 
     /// In ticks, of the sound links.

@@ -42,7 +42,7 @@ impl Source {
         }
     }
 
-    /// Those whose links are far slower than most come late. Last are those that echo nothing, though their links are open.
+    /// Those whose links or disks are far slower than most come late. Last are those that echo nothing, though their links are open.
     pub fn linked(&self, cx: &Context) -> Vec<Seat> {
         let trips = BTreeMap::from_iter(cx.shared.links.round_trips());
         let mut times = Vec::from_iter(trips.values());
@@ -53,7 +53,9 @@ impl Source {
         let mut linked = self.peers.clone();
         linked.retain(|seat| cx.linked.contains(seat));
         let links = &cx.shared.links;
-        linked.sort_by_key(|seat| (!links.answers(*seat), trips.get(seat).copied() > usual));
+        let is_slow =
+            |seat: &Seat| trips.get(seat).copied() > usual || links.is_sluggish(cx, *seat);
+        linked.sort_by_key(|seat| (!links.answers(*seat), is_slow(seat)));
         linked
     }
 
@@ -90,12 +92,14 @@ impl Source {
     /// Whether to refuse so many bytes from this peer, and wait for a neighbour to import them. A few are not worth it.
     pub fn leaves_to_a_neighbour(
         &self,
-        cx: &Situation,
+        cx: &Context,
         from: Seat,
         bytes: u64,
         since: Duration,
     ) -> bool {
-        let ahead = self.importers.iter().filter(|it| cx.linked.contains(it));
+        let can_import =
+            |it: &&Seat| cx.linked.contains(it) && !cx.shared.links.is_sluggish(cx, **it);
+        let ahead = self.importers.iter().filter(can_import);
         let ahead = ahead.count() as u32;
         !cx.is_in_this_site(from)
             && bytes > cx.tuning.segment_bytes as u64 / 32

@@ -86,7 +86,12 @@ fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_tha
 {
     let goes_afar = |mut cx: Situation, log, seconds| {
         cx.now = Duration::from_secs(seconds);
-        !Source::new(&cx, log).leaves_to_a_neighbour(&cx, 0, 1 << 30, Duration::ZERO)
+        !Source::new(&cx, log).leaves_to_a_neighbour(
+            &Shared::default().at(&cx),
+            0,
+            1 << 30,
+            Duration::ZERO,
+        )
     };
     for log in 0..LOGS {
         let importers: Vec<_> = (18..27)
