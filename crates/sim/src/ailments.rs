@@ -201,6 +201,12 @@ pub mod tests {
         assert_all_serve(once_failed.map(|(boxes, seed)| (boxes, seed..seed + 1)));
     }
 
+    /// See `journal/bugs/slow-neighbour-holds-up-a-fetch.md`.
+    #[test]
+    fn a_box_that_catches_up_waits_for_no_neighbour_with_a_slow_disk() {
+        assert_all_serve([(10, 664..665)]);
+    }
+
     #[test]
     fn no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority() {
         assert_box_1_stays(&[(0, 2), (0, 3)]);
@@ -458,7 +464,14 @@ pub mod tests {
     #[test]
     #[ignore = "slow"]
     fn boxes_whose_links_have_just_begun_to_stall_win_no_election() {
-        let once_failed = [216, 221, 306, 351, 370, 498, 626].into_par_iter();
+        let once_failed = [216, 221, 306, 351, 360, 370, 498, 606, 626].into_par_iter();
+        assert_eq!(once_failed.map(elections_won_in).sum::<usize>(), 0);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn no_box_whose_links_have_just_begun_to_stall_is_handed_a_log() {
+        let once_failed = [40, 106, 124, 240, 403, 419, 464, 504].into_par_iter();
         assert_eq!(once_failed.map(elections_won_in).sum::<usize>(), 0);
     }
 

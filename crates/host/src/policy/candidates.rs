@@ -73,19 +73,19 @@ impl Candidates {
             || spans_most_sites(cx, cx.peers().filter(is_closed));
         // After a reopening, some have no log to speak of.
         let has_stalled =
-            may_live && own.presumed_end == own.end && self.blames_links_for(cx, &quiet);
+            may_live && own.presumed_end == own.end && self.blames_links_for(cx, &quiet, own.lost);
         trips * trip + usize::from(has_stalled) * SOUND_LINK_TICKS as usize
     }
 
     /// `quiet` are those that have not said that they miss the leader.
-    fn blames_links_for(&self, cx: &Context, quiet: &[Seat]) -> bool {
+    fn blames_links_for(&self, cx: &Context, quiet: &[Seat], leader: Option<Seat>) -> bool {
         let (links, before) = (&cx.shared.links, cx.ticks(CANDIDACY_TICKS));
         // Boxes that died with the leader have been silent for longer. One that lags is late with all its news.
         let is_alive = |it: &Seat| {
             !links.is_slow(cx, *it) && links.is_alive_since(*it, self.waiting.start, before)
         };
         let newly = quiet.iter().copied().filter(|it| links.answers(*it));
-        quiet.iter().any(is_alive) || spans_most_sites(cx, newly)
+        quiet.iter().any(is_alive) || spans_most_sites(cx, newly.chain(leader))
     }
 
     fn end_of(&self, cx: &Situation, seat: Seat, ticks: u32) -> Option<Position> {

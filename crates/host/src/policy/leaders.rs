@@ -50,7 +50,13 @@ impl Leaders {
     pub fn heir(&mut self, cx: &mut Context, lead: &Lead) -> Option<Incarnation> {
         let log = lead.log;
         let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.preferred_site(log));
-        let stuck = self.poor_for > cx.ticks(HANDOVER_TICKS) || lead.is_choked;
+        // Links that stall by chance take longer to show in a grade than late ones, and the heir's may be as bad.
+        let patience = if cx.shared.links.have_just_stalled() {
+            POOR_TICKS
+        } else {
+            HANDOVER_TICKS
+        };
+        let stuck = self.poor_for > cx.ticks(patience) || lead.is_choked;
         // Raft gives a handover up before a lagging link has brought the heir level. A new offer at once prolongs it.
         let content =
             !stuck && (cx.within(SETTLE_TICKS, self.last_handover) || at_home(cx.me.seat()));
