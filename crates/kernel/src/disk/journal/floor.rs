@@ -44,14 +44,18 @@ impl Floor {
     }
 
     /// Returns how many advances it began, once the edits may be acknowledged. The chip's marks have risen to them from `before`.
+    ///
+    /// Those for an amendment are left out. No cut causes them, so they are no reason for a box to rest its TPM.
     pub fn follow(&mut self, chip: &impl Chip, before: Marks, edits: &[Edit]) -> io::Result<u32> {
+        let earlier = self.amendment;
         edits.iter().for_each(|edit| self.count(edit, before));
+        let has_amendment = (0..LOGS).any(|log| self.amendment[log] > earlier[log]);
         let mut begun = 0;
         loop {
             let most = self.above.into_iter().max().unwrap_or_default();
             if most >= self.early && self.advancing.is_none() {
                 self.advancing = Some((chip.begin_advance(), self.above));
-                begun += 1;
+                begun += u32::from(!has_amendment);
             }
             let Some((finish, covered)) = self.advancing.take_if(|_| most >= TOO_MANY) else {
                 return Ok(begun);
@@ -120,6 +124,7 @@ mod tests {
         marks: Marks,
         floor: Arc<Mutex<Position>>,
         committed: u64,
+        rationed: u32,
     }
 
     impl Chip for Tpm {
@@ -170,7 +175,7 @@ mod tests {
                 },
             };
             self.marks.logs[0] = at;
-            floor.follow(self, before, &[edit]).unwrap();
+            self.rationed += floor.follow(self, before, &[edit]).unwrap();
             index - self.floor.lock().unwrap().index
         }
     }
@@ -212,6 +217,15 @@ mod tests {
         assert_eq!(tpm.write(&mut floor, 6, Vec::new()), 0);
         tpm.committed = 2;
         assert_eq!(tpm.write(&mut floor, 8, Vec::new()), 1);
+    }
+
+    /// See `journal/bugs/amendments-make-a-tpm-rest.md`.
+    #[test]
+    fn advances_for_amendments_are_not_rationed() {
+        let (mut floor, mut tpm) = (Floor::new(0), Tpm::default());
+        tpm.write(&mut floor, 2, Vec::new());
+        assert!((0..100).all(|_| tpm.write(&mut floor, 2, amendment()) == 0));
+        assert_eq!(tpm.rationed, 1, "only the start's");
     }
 
     #[test]
