@@ -627,3 +627,25 @@ fn a_voter_that_is_silent_for_six_seconds_beside_a_restart_costs_no_use_of_the_p
     assert!(!begins_an_era(false, 30) && !begins_an_era(true, 8));
     assert!(begins_an_era(true, 30), "box 1 may be dead");
 }
+
+/// See `journal/bugs/second-signing.md`. One ballot opened all logs but the first, and the next all but the fourth.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_order_outlasts_two_ballots_that_each_left_another_log_closed() {
+    let cx = context(3);
+    let drafts = |eras: [u64; LOGS]| {
+        let copies = eras.map(|era| Position {
+            term: era << 32 | OLDER.term,
+            index: 20,
+        });
+        let stances = [0, 1, 2].map(|seat| Stance {
+            copies,
+            has_served: false,
+            ..stance(seat, 3, true)
+        });
+        let warrant = Warrant::Order(order(&cx, [OLDER; LOGS]).into());
+        draft(&cx.charter, 3, warrant, &stances.each_ref(), false).is_some()
+    };
+    assert!(drafts([0, 1, 1, 1, 1]));
+    assert!(drafts([2, 2, 2, 1, 2]), "known issue: it is spent");
+}
