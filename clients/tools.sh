@@ -5,6 +5,9 @@
 # shellcheck disable=SC2034 # The scripts that source this use it.
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/hushvault
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+# Those that the TypeScript client's README names.
+# shellcheck disable=SC2034
+oldest_node=20.19.0 newest_node=26.15.1
 
 # once FOLDER COMMAND...: fills the folder by running the command in it, unless an earlier run got to the end.
 once() (
@@ -27,6 +30,12 @@ unpack() {
     fetch "$@" || { apt-get update && fetch "$@"; }
     for package in *.deb; do dpkg -x "$package" .; done
     rm ./*.deb
+}
+
+# fetch_node VERSION: unpacks bin/node here. It is the program that npm's package `node` installs.
+fetch_node() {
+    tar -xzf "$(npm pack --silent "node-linux-$(node -p process.arch)@$1")" --strip-components=1 package/bin/node
+    rm ./*.tgz
 }
 
 # bind LANGUAGE FOLDER: builds the library with its vectors, and puts it and its bindings into the folder.
