@@ -1,6 +1,7 @@
 //! What a fleet is made from: `make`, for one thing at a time.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -195,9 +196,17 @@ fn successor(new: &Path, old: &Path, file: &Path) -> Result<()> {
 
 /// Prints a secret's public half. If that is lost, the file that was just `made` goes too, so the command can be repeated.
 fn announce(made: Option<&Path>, public: impl Display) -> Result<()> {
-    println!("{public}");
-    if let (Err(error), Some(file)) = (hushvault_ops::output::confirm(), made) {
-        let name = file.display();
+    let Some(file) = made else {
+        println!("{public}");
+        return Ok(());
+    };
+    // `println!` would pass over a closed pipe.
+    let mut stdout = std::io::stdout();
+    if let Err(error) = writeln!(stdout, "{public}").and_then(|()| stdout.flush()) {
+        let (error, name) = (
+            format!("the output could not be written: {error}"),
+            file.display(),
+        );
         std::fs::remove_file(file).with_context(|| format!("{error}; remove {name}"))?;
         bail!("{error}; {name} was not kept");
     }

@@ -19,7 +19,7 @@ async fn a_command_whose_reader_has_gone_does_its_work_and_keeps_its_exit_code()
         ),
         ("order inspect order", 0),
         ("order inspect missing", 1),
-        ("make pepper another.key", 0),
+        ("make custodian --existing custodians/0.key", 0),
         ("token --dir . ana", 0),
         ("completions bash", 0),
     ] {
@@ -57,6 +57,8 @@ fn a_make_whose_output_was_lost_can_be_repeated() {
             &desk.run(&format!("{line} > /dev/full")),
             "could not be written",
         );
+        let mut unread = hushvault(line.split(' ').skip(1));
+        assert_eq!(exit_code_unread(unread.current_dir(dir.path())), Some(1));
         desk.run(&line).status.success()
     });
     assert_eq!(repeats, [true; 6]);
