@@ -1,11 +1,13 @@
 """Cases for what a call may cost, and for whose word ends it."""
 
 import tempfile
+from pathlib import Path
 
 from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, lose, same
-from stage import PASSWORD
+from stage import PASSWORD, PATIENCE_S
 
 HINTS = {1: "no_majority", 5: "bad_pass", 7: "credentials"}
+OVERLOAD = 2
 
 ALL = []
 
@@ -20,10 +22,96 @@ def restart_after(stage, *request, is_held):
     return relay
 
 
+def choose_a_folder(stage):
+    folder = stage.enter_context(tempfile.TemporaryDirectory())
+    stage.expect("ok", "folder", folder)
+    stage.callback(stage.phone.ask, "folder", "")
+    return Path(folder)
+
+
+def hold_a_typo_and_restart(stage):
+    """Gives the relay before the new phone."""
+    choose_a_folder(stage)
+    stage.name += "+"
+    stage.enroll()
+    restart_after(stage, "recover", TYPO, is_held=True)
+    return stage.relay()
+
+
+def lose_the_answer_to_it_again(stage, relay):
+    relay.tamper = lose
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("recover", TYPO).split()[0], "unknown")
+    assert relay.answered.wait(PATIENCE_S)
+    relay.tamper = lambda answer: answer
+
+
+@ALL.append
+def a_retyped_try_that_was_counted_is_not_said_to_be_free(stage):
+    for op, fields, result in [("replace_key", {"key": NEW_KEY}, "changed"), ("erase", {}, "erased")]:
+        lose_the_answer_to_it_again(stage, hold_a_typo_and_restart(stage))
+        stage.expect_guesses_left(9)
+        same(stage.fleet.rust(op, stage.name, password=PASSWORD, **fields), result)
+        stage.expect("unknown maybe_changed", "recover", TYPO)
+        stage.expect(f"key {NEW_KEY} 9" if fields else "no_account", "recover", PASSWORD)
+
+
+@ALL.append
+def a_write_that_left_with_memos_is_not_made_anew_under_another_devices_password(stage):
+    relay = hold_a_typo_and_restart(stage)
+    relay.holds = lambda _: True
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("replace_key", PASSWORD, NEW_KEY).split()[0], "unknown")
+    relay.holds = lambda _: False
+    same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
+    for _ in range(2):
+        stage.expect("unknown maybe_changed", "replace_key", PASSWORD, NEW_KEY)
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@ALL.append
+def a_retyped_try_hears_that_it_was_the_tenth_though_its_answer_is_lost(stage):
+    relay = hold_a_typo_and_restart(stage)
+    for left in range(9, 0, -1):
+        same(stage.fleet.rust("recover", stage.name, password=f"typo-{left}"), f"wrong {left}")
+    lose_the_answer_to_it_again(stage, relay)
+    stage.expect("wrong 0", "recover", TYPO)
+
+
+@ALL.append
+def the_memos_of_an_earlier_process_go_with_their_record(stage):
+    for outcome, *request in [("changed", "reset_password", stage.key, PASSWORD), ("locked", "delete")]:
+        folder = choose_a_folder(stage)
+        stage.name += "+"
+        stage.enroll()
+        restart_after(stage, "recover", TYPO, is_held=True)
+        stage.expect(outcome, *request)
+        same(list(folder.glob("*.memo")), [])
+
+
+@ALL.append
+def a_typo_in_doubt_is_still_known_after_an_earlier_write_is_resumed(stage):
+    choose_a_folder(stage)
+    stage.enroll()
+    restart_after(stage, "replace_key", PASSWORD, NEW_KEY, is_held=False)
+    restart_after(stage, "recover", TYPO, is_held=False)
+    stage.expect("changed", "resume", stage.phone.ask("receipt"))
+    stage.new_phone()
+    stage.expect("wrong 9", "recover", TYPO)
+
+
+@ALL.append
+def one_busy_site_does_not_hide_that_the_others_turn_the_pass_down(stage):
+    relay = stage.relay()
+    relay.is_down, relay.all_sites_hint, relay.first_hint = True, True, OVERLOAD
+    for relay.hint in (5, 7):
+        stage.new_phone(relay.file, deadline_ms=4000)
+        stage.expect(f"refused {HINTS[relay.hint]}", "status")
+
+
 @ALL.append
 def a_typo_that_got_no_answer_is_one_guess_after_a_restart(stage):
-    stage.expect("ok", "folder", stage.enter_context(tempfile.TemporaryDirectory()))
-    stage.callback(stage.phone.ask, "folder", "")
+    choose_a_folder(stage)
     stage.enroll()
     restart_after(stage, "recover", TYPO, is_held=False)
     stage.expect("wrong 8", "recover", "another-typo")

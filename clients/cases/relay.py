@@ -19,13 +19,14 @@ class Relay:
 
     A `finish` for whose call id `holds` is true goes no further, until `release`. Nor do its later copies.
     While it `is_down` it passes nothing on, and answers with the `hint` if there is one: at its first site, or if `all_sites_hint`.
+    The first site has `first_hint` in its place, if that is set.
     """
 
     def __init__(self, file):
         self.tamper = lambda answer: answer
         self.holds = lambda call_id: False
         self.is_down = False
-        self.hint = None
+        self.hint = self.first_hint = None
         self.all_sites_hint = False
         self._first_site = file["sites"][0][0]["url"]
         self.turned_away = threading.Event()
@@ -71,7 +72,8 @@ class Relay:
         if self.is_down:
             self.turned_away.set()
             hints = self.hint and (self.all_sites_hint or url == self._first_site)
-            return bytes([2, *packet[CALL_ID], 1, self.hint]) if hints else None
+            hint = self.first_hint if self.first_hint and url == self._first_site else self.hint
+            return bytes([2, *packet[CALL_ID], 1, hint]) if hints else None
         if len(packet) > PROBE_LENGTH:
             self.calls.add(packet[CALL_ID])
         is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH

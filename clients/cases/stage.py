@@ -76,6 +76,15 @@ class Fleet:
     def credentials(self, name, *options):
         return self._run("token", name, *options).strip()
 
+    def untagged_credentials(self, name):
+        """As an account service gives them that knows nothing of `pepper_tag`."""
+        with tempfile.TemporaryDirectory() as folder:
+            for path in filter(Path.is_file, self.folder.iterdir()):
+                shutil.copy(path, folder)
+            Path(folder, "fleet.json").write_text(json.dumps({**self.file, "pepper": None}))
+            token = Fleet(Path(folder)).credentials(name).split("~")[1]
+        return f"{self.credentials(name).split('~')[0]}~{token}"
+
     def rust(self, op, account, **fields):
         """The outcome that the Rust client gets, in the phone's words."""
         answer = json.loads(self._run("batch", text=json.dumps({"id": 1, "op": op, "account": account, **fields})))

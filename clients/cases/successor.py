@@ -1,8 +1,6 @@
 """Cases for an app whose fleet file names the other fleet as its predecessor."""
 
-import base64
 import functools
-import json
 import threading
 from collections.abc import Callable
 
@@ -199,20 +197,26 @@ def nothing_leaves_for_a_successor_whose_pepper_is_wrong(stage: Stage) -> None:
 
 
 @case
-def no_record_is_made_in_a_successor_whose_token_says_nothing_of_its_pepper(stage: Stage) -> None:
-    head, middle, signature = stage.fleet.credentials(stage.name).split(".")
-    claims = json.loads(base64.urlsafe_b64decode(middle + "=="))
-    del claims["pepper_tag"]
-    untagged = ".".join([head, base64.urlsafe_b64encode(json.dumps(claims).encode()).decode().rstrip("="), signature])
-    # A box would deny this token too, so the library must be seen to ask none.
-    new, old = stage.relay(), stage.relay(stage.other)
-    stage.new_phone(new.file, untagged)
-    stage.expect("denied", "enroll", PASSWORD, stage.key)
-    same(new.calls, set())
+def a_token_with_no_pepper_tag_serves_for_all_but_a_repair(stage: Stage) -> None:
+    stage.new_phone(credentials=stage.fleet.untagged_credentials(stage.name))
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
+    stage.expect("changed", "change_password", PASSWORD, NEW_PASSWORD)
+    stage.expect("changed", "reset_password", stage.key, PASSWORD)
+    stage.expect("denied", "repair", stage.key, NEW_PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_token_with_no_pepper_tag_enrolls_in_a_successor_and_moves_no_record(stage: Stage) -> None:
+    old = stage.relay(stage.other)
     enroll_in_the_old(stage)
-    stage.new_phone({**new.file, "predecessor": old.file}, f"{untagged},{stage.other.credentials(stage.name)}")
+    credentials = f"{stage.fleet.untagged_credentials(stage.name)},{stage.other.credentials(stage.name)}"
+    stage.new_phone({**stage.fleet.file, "predecessor": old.file}, credentials)
     stage.expect("denied", "move", PASSWORD)
     same(old.finishes, [])
+    stage.expect("erased", "erase", PASSWORD)
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
+    same(stage.fleet.rust("recover", stage.name, password=PASSWORD), f"key {stage.key} 10")
 
 
 @case

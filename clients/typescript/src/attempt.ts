@@ -30,6 +30,11 @@ export type Sent = {
   first: number;
   /** The highest that it was sent against. */
   last: number;
+  /**
+   * The first that it went to with memos. No recall shows whether it was counted there as one of theirs, since that would
+   * test a password for free.
+   */
+  hadMemosAt?: number;
 };
 
 export class Attempt {
@@ -78,13 +83,15 @@ export class Attempt {
     const proved = fromTrueFleet(() => deed.exchange.prove(opened.share));
     const aim: Aim = this.kind === "recover" && sent ? { kind: "recover_again" } : deed.aim;
     const [share, proof] = [deed.exchange.share, proved.proof];
+    // The second half of a change of password has just shown that to be right.
+    if (deed.onlyFrom !== undefined) memos = undefined;
     const links = memos?.linksFor(deed.exchange) ?? [];
     const kind = links.length > 0 ? "try_after" : "try";
     const finish = sealFinish(opened.ticket, { kind, account, share, proof, aim, earlier, links });
-    // The second half of a change of password has just shown that to be right.
-    if (deed.onlyFrom === undefined && counts.first === last && last !== sent?.last)
+    if (counts.first === last && last !== sent?.last)
       memos?.note(deed.exchange, opened.ticket, Math.max(Date.now(), 0));
-    return { ...counts, finish, proved };
+    const hadMemosAt = sent?.hadMemosAt ?? (links.length > 0 ? last : undefined);
+    return { ...counts, finish, proved, hadMemosAt };
   }
 }
 

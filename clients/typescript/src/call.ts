@@ -38,7 +38,8 @@ export class Call {
   #cancelDeadline = () => {};
   /** The gravest, but for a lost majority. */
   #obstacle?: Obstacle;
-  #hasNoMajority = false;
+  /** What most sites say, which outweighs that. */
+  #wordOfMost?: Obstacle;
   /** What the phone itself waits for, which no answer from a box removes. */
   #ownObstacle?: Obstacle;
   #told?: Obstacle;
@@ -113,17 +114,16 @@ export class Call {
   /** A box has answered, so whatever stood in the way is gone. */
   gotThrough(): void {
     this.#obstacle = undefined;
-    this.setMajorityLost(false);
+    this.setWordOfMost(undefined);
   }
 
-  setMajorityLost(isLost: boolean): void {
-    this.#hasNoMajority = isLost;
+  setWordOfMost(obstacle: Obstacle | undefined): void {
+    this.#wordOfMost = obstacle;
     this.#tell();
   }
 
   get #reason(): Obstacle | undefined {
-    const isGravest = this.#hasNoMajority && rank("no_majority") > rank(this.#obstacle);
-    return this.#ownObstacle ?? (isGravest ? "no_majority" : this.#obstacle);
+    return this.#ownObstacle ?? this.#wordOfMost ?? this.#obstacle;
   }
 
   #endIn(ms: number): void {

@@ -135,7 +135,9 @@ export class Courier {
         const isOverload = typeof result === "number" || result === "overload";
         if (post && isOverload) witnesses.isOverloaded(post.gateway);
         if (post && result === "no_majority") witnesses.hasNoMajority(post.gateway);
-        call.setMajorityLost(witnesses.isMajorityLost);
+        if (post && (result === "bad_pass" || result === "credentials"))
+          witnesses.turnsThePassDown(post.gateway, result);
+        call.setWordOfMost(witnesses.wordOfMost);
         if (post && typeof result === "number") {
           call.met("overload", result >= WAIT_WORTH_TELLING_MS);
           packet = pack(credentials, id, sealed.bytes, onlyBox ?? RETURNED);

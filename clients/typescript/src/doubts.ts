@@ -8,8 +8,8 @@
 
 import { ANY_WRITES, carried, merged, namesAWrite, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
-import { inDoubt, isGone, isLocked, type Moving } from "./moving.js";
-import { Stop, type Outcome } from "./outcome.js";
+import { inDoubt, isGone, type Moving } from "./moving.js";
+import { Stop, isLocked, type Outcome } from "./outcome.js";
 import { decodeReceipt, encodeReceipt } from "./protocol/receipt.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
@@ -31,6 +31,7 @@ export class Doubts {
   ) {
     if (stored?.trim()) this.takeUp(stored);
     this.#load();
+    for (const it of sessions) it.memos.inherit();
   }
 
   /** The session that has the bookmark. */
@@ -146,6 +147,7 @@ export class Doubts {
         handOver(other, session, carried(it, other === old, other.passwordSetAt));
     }
     const outcome = await timed(run);
+    if (["key", "wrong", "locked"].includes(outcome.result)) other.memos.clear();
     return ["enrolled", "changed", "erased"].includes(outcome.result) ? other.wrote(outcome) : outcome;
   }
 

@@ -28,11 +28,16 @@ export class Memos {
     private readonly store?: MemoStore,
   ) {
     this.#account = short(join(fleet, account));
-    succeeds(() => {
-      for (const [name, memo] of store?.list(this.#account) ?? [])
+  }
+
+  /** Only as the account is made. One that appears later may be of a try that is under way. */
+  inherit(): void {
+    for (const name of this.#listed)
+      succeeds(() => {
+        const memo = this.store!.read(name);
         if (name === this.#nameOf(memo) && memo.length === MEMO_BYTES) this.#inherited.push(memo);
-        else store!.remove(name);
-    });
+        else this.store!.remove(name);
+      });
     this.#inherited.sort((a, b) => (bytesToHex(a) < bytesToHex(b) ? -1 : 1));
     this.#remove(this.#inherited.splice(0, this.#inherited.length - MOST_MEMOS));
   }
@@ -71,7 +76,12 @@ export class Memos {
 
   /** The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be counted under one. */
   clear(): void {
-    this.#remove([...this.#own.splice(0).map((it) => it.memo), ...this.#inherited]);
+    this.#remove(this.#own.splice(0).map((it) => it.memo));
+    for (const name of this.#listed) succeeds(() => this.store!.remove(name));
+  }
+
+  get #listed(): string[] {
+    return this.store?.listed.filter((name) => name.startsWith(this.#account)) ?? [];
   }
 
   #nameOf(memo: Uint8Array): string {

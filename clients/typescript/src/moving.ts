@@ -4,7 +4,16 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { Call, during, toFailure } from "./call.js";
 import type { Settings } from "./options.js";
-import { Stop, denied, hasMoved, isOutOfScope, objected, type Failure, type Outcome } from "./outcome.js";
+import {
+  Stop,
+  denied,
+  hasMoved,
+  isLocked,
+  isOutOfScope,
+  objected,
+  type Failure,
+  type Outcome,
+} from "./outcome.js";
 import { varint } from "./protocol/encoding.js";
 import { sealFinish } from "./protocol/envelope.js";
 import type { Answer, Move, Whereabouts } from "./protocol/messages.js";
@@ -12,7 +21,7 @@ import { destination, parkingId } from "./protocol/moving.js";
 import { Secrets, jobFor, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { normalised } from "./protocol/spelling.js";
-import type { Session } from "./session.js";
+import type { Session, Stake } from "./session.js";
 
 /** How long an account that the old fleet has waits for the new one, which alone can show that claim to be outdated. */
 const NEW_FLEETS_SAY_MS = 2000;
@@ -122,7 +131,7 @@ export class Moving {
           this.next.checkScope("recover");
           throw invalid(ASTRAY);
       }
-      this.#checkTheCredentialsOfAMove();
+      this.#checkTheCredentialsOfAMove("new_record");
       const to = destination(this.next.owner.fleet);
       const old = await this.#step(this.old, { step: "leave", version: place.version, to }, signal);
       if (old.is !== "left") continue;
@@ -161,20 +170,22 @@ export class Moving {
   /** The call's outcome is true whether or not this gets through. */
   async #tryToCarryANotice(signal?: AbortSignal): Promise<void> {
     const call = new Call(this.next.platform, { ...this.settings, deadlineMs: NOTICE_MS }, signal);
-    await during(call, () => this.#carryANotice(call.signal)).catch(toFailure);
+    await during(call, async ({ signal }) =>
+      this.#carryTheNoticeIn(await this.#answerTo(this.old, { step: "ask" }, signal), signal),
+    ).catch(toFailure);
   }
 
-  async #carryANotice(signal?: AbortSignal): Promise<void> {
-    const old = await this.#step(this.old, { step: "ask" }, signal);
+  async #carryTheNoticeIn(answer: Answer, signal?: AbortSignal): Promise<void> {
+    const old = heard(answer);
     if (old.is === "stayed")
       await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal);
   }
 
   /** Ends any copy from before this version, at which the old fleet has been heard to have the record. */
   async #clearTheWay(version: number, signal?: AbortSignal): Promise<void> {
-    const failure = await this.#carryANotice(signal).catch(toFailure);
-    if (!failure) return;
-    if (!isSame(failure, objected("malformed"))) throw new Stop(failure);
+    const answer = await this.#answerTo(this.old, { step: "ask" }, signal);
+    if (answer.kind !== "invalid" || answer.objection !== "malformed")
+      return this.#carryTheNoticeIn(answer, signal);
     // A fleet of 0.2.0 signs no notice.
     if (this.next.credentials.scope?.includes("delete") === false) throw invalid(IN_THE_WAY);
     const notice = join(1, varint(version), new Uint8Array(64));
@@ -184,7 +195,7 @@ export class Moving {
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
     const place = await this.#locate(signal);
     if (place.is === "old") {
-      this.#checkTheCredentialsOfAMove();
+      this.#checkTheCredentialsOfAMove("stored_key");
       // Only the old fleet knows whether a token with no scope may leave. No account has this version.
       const trial: Move = { step: "leave", version: 0xffff, to: destination(this.next.owner.fleet) };
       if (!this.old.credentials.scope) await this.#step(this.old, trial, signal);
@@ -207,10 +218,10 @@ export class Moving {
   }
 
   /** Nothing may leave the old fleet that the new one would then deny, or store under a wrong pepper. */
-  #checkTheCredentialsOfAMove(): void {
+  #checkTheCredentialsOfAMove(stake: Stake): void {
     this.old.checkScope("move");
     for (const word of ["enroll", "recover"]) this.next.checkScope(word);
-    this.next.checkPepper();
+    this.next.checkPepper(stake);
   }
 
   /**
@@ -310,7 +321,12 @@ export class Moving {
     });
   }
 
-  #step({ tickets, courier, credentials, owner }: Session, move: Move, signal?: AbortSignal): Promise<Heard> {
+  #step(session: Session, move: Move, signal?: AbortSignal): Promise<Heard> {
+    return this.#answerTo(session, move, signal).then(heard);
+  }
+
+  #answerTo(session: Session, move: Move, signal?: AbortSignal): Promise<Answer> {
+    const { tickets, courier, credentials, owner } = session;
     let isInDoubt = false;
     // The other steps only finish what an earlier call began.
     const leaving = () => void (isInDoubt = move.step === "park" || move.step === "leave");
@@ -327,7 +343,7 @@ export class Moving {
         if (answer.kind !== "again") return answer;
         await tickets.waitOutLag(agains, call);
       }
-    }).then(heard, (stop: unknown) => {
+    }).catch((stop: unknown) => {
       throw new Stop(toFailure(stop, isInDoubt));
     });
   }
@@ -347,11 +363,6 @@ function heard(answer: Answer): Heard {
 
 /** The old fleet has no record, and has counted nothing for this call. */
 export const isGone = (outcome: Outcome): boolean => outcome.result === "no_account" || hasMoved(outcome);
-
-export const isLocked = (it: Outcome): boolean =>
-  it.result === "locked" || (it.result === "wrong" && it.guessesLeft === 0);
-
-const isSame = (a: Failure, b: Failure) => "reason" in a && "reason" in b && a.reason === b.reason;
 
 const invalid = (reason: string): Stop => new Stop({ result: "invalid", reason });
 

@@ -119,3 +119,6 @@ export class Stop extends Error {
     super("the call has ended");
   }
 }
+
+export const isLocked = (it: Outcome): boolean =>
+  it.result === "locked" || (it.result === "wrong" && it.guessesLeft === 0);

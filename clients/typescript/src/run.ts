@@ -4,7 +4,7 @@ import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
 import { bookmarkOf, covering, keepsThePassword, verdictOn } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import type { Intent } from "./memory.js";
-import { Stop, denied, hasMoved, objected, recovered, type Outcome } from "./outcome.js";
+import { Stop, denied, hasMoved, objected, recovered, type Failure, type Outcome } from "./outcome.js";
 import type { Answer } from "./protocol/messages.js";
 import { spellingShown } from "./protocol/pepper.js";
 import { isSameCost } from "./protocol/fleet.js";
@@ -66,7 +66,7 @@ export class Run {
     if ((name === "enroll" || name === "repair") && !this.#isRepeat) {
       // A token for another job has no tag, and that is not what is wrong with it.
       this.session.checkScope(name === "repair" ? "reset" : name);
-      this.session.checkPepper();
+      this.session.checkPepper(name === "repair" ? "stored_key" : "new_record");
     }
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
@@ -97,6 +97,9 @@ export class Run {
       const typo = attempt.sent && (!recalled || recalled.result === "dead") && (await this.#recallTypo());
       if (typo && !recalled) return typo;
       const ending = typo || recalled || (await this.#settle(attempt));
+      const instead = this.#ifCounted(attempt, ending);
+      // A write stays in doubt, and so is never made anew with a password that may be wrong by now.
+      if (instead && request.name !== "recover") return instead;
       this.session.memory.doubts.forget(this.#intent.whole);
       this.session.receipts.strike(attempt.name);
       this.session.memos.settle(attempt.name);
@@ -111,9 +114,22 @@ export class Run {
           ending.key.fill(0);
         }
       } else {
-        return ending;
+        return instead ?? ending;
       }
     }
+  }
+
+  /**
+   * Once its record is gone, a try that left with memos cannot be said to have cost nothing. Gives what is said instead,
+   * which tells the app to make no repeat.
+   */
+  #ifCounted({ sent }: Attempt, outcome: Ending): Failure | undefined {
+    if (sent?.hadMemosAt === undefined) return undefined;
+    const isReplaced = sent.hadMemosAt < this.session.tickets.highestVersion;
+    const untrue = ["no_account", ...(isReplaced ? ["refused", "denied", "invalid"] : [])];
+    if (!untrue.includes(outcome.result)) return undefined;
+    const isOwn = "obstacle" in outcome && outcome.obstacle === "own_change";
+    return toFailure(new Stop(isOwn ? "own_change" : "maybe_changed"), true);
   }
 
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
@@ -320,7 +336,7 @@ export class Run {
         if (present > sent.last) return { result: "no_account" };
         // It may yet arrive, so it stays in the bookmark.
         session.memory.doubts.forget(this.#intent.whole);
-        throw new Stop({ result: "no_account" });
+        throw new Stop(this.#ifCounted(attempt, { result: "no_account" }) ?? { result: "no_account" });
       }
       if (present <= sent.last) throw new Stop("overtaken");
     }
@@ -345,11 +361,10 @@ export class Run {
 
   /** The try has had no effect, and every version that it named is gone. */
   async #bury(attempt: Attempt, present: number): Promise<Ending> {
-    // No recall shows whether it was counted as a memo's try, since that would test a password for free.
-    const mayBeCounted = this.session.memos.areSent;
+    const mayBeCounted = attempt.sent?.hadMemosAt !== undefined;
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
-    if (!this.#isRepeat || (this.request.name === "recover" && !mayBeCounted)) return { result: "dead" };
+    if (!mayBeCounted && (!this.#isRepeat || this.request.name === "recover")) return { result: "dead" };
     const mayBeOurs = present > (this.session.receipts.besides(attempt.name)?.floor ?? present);
     const obstacle = mayBeOurs ? await this.session.explain(present, this.call) : "overtaken";
     if (!obstacle) return this.#bury(attempt, await this.#present());

@@ -7,7 +7,7 @@ import { Courier } from "./courier.js";
 import { Memory } from "./memory.js";
 import { Memos } from "./memos.js";
 import type { Settings } from "./options.js";
-import { Stop, denied, type Failure, type Outcome, type Wrong } from "./outcome.js";
+import { Stop, denied, isLocked, type Failure, type Outcome, type Wrong } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
 import { isSameCost, isValidCost, liesWithin, orDearer } from "./protocol/fleet.js";
@@ -18,6 +18,12 @@ import { intentOf, type Request } from "./request.js";
 import type { Places } from "./store.js";
 import { Tickets, type Finding, type Opened } from "./tickets.js";
 import type { Field } from "./typing.js";
+
+/**
+ * What a wrong pepper would spoil. For a new record, the account service's own check of its secret will do. A write that
+ * gives up a stored key needs a token that vouches for the pepper.
+ */
+export type Stake = "new_record" | "stored_key";
 
 export class Session {
   readonly courier: Courier;
@@ -63,11 +69,11 @@ export class Session {
   }
 
   /** For a write that no earlier record guards against a wrong pepper. */
-  checkPepper(): void {
+  checkPepper(stake: Stake): void {
     const [{ pepper, pepperTag }, secret] = [this.credentials, this.fleet.pepper];
     if (!pepper || !secret || pepperTag === pepper.tag(secret, this.owner)) return;
-    const reason =
-      "an enrollment, a move or a repair needs a token with the claim pepper_tag; update the account service";
+    if (pepperTag === undefined && stake === "new_record") return;
+    const reason = "a move or a repair needs a token with the claim pepper_tag; update the account service";
     throw new Stop(pepperTag === undefined ? { result: "denied", reason } : "other_pepper");
   }
 
@@ -147,12 +153,9 @@ export class Session {
 
   /** Runs a call that may change what is in doubt. */
   async run(work: () => Promise<Outcome>, isInDoubt: () => boolean): Promise<Outcome> {
-    try {
-      return await work();
-    } catch (error) {
-      const failure = toFailure(error, isInDoubt());
-      return failure.result === "locked" ? this.wrote(failure) : failure;
-    }
+    const outcome = await work().catch((error: unknown) => toFailure(error, isInDoubt()));
+    if (outcome.result === "no_account" || isLocked(outcome)) this.memos.clear();
+    return outcome.result === "locked" ? this.wrote(outcome) : outcome;
   }
 
   /**
@@ -220,7 +223,7 @@ export class Session {
   wrote(outcome: Outcome, made = Infinity): Outcome {
     this.tickets.drop();
     this.receipts.tell(Infinity);
-    this.memos.clear();
+    if (made === Infinity) this.memos.clear();
     this.memory.startAfresh(made);
     this.#terms = newTerms(this.fleet.stretching);
     return outcome;

@@ -35,11 +35,13 @@ export type Store = {
   addNote: (note: string) => void;
   removeNote: (note: string) => void;
   hasNote(note: string): boolean;
-  memos?: MemoStore;
+  memos: MemoStore;
 };
 
 export type MemoStore = {
-  list(prefix: string): [name: string, memo: Uint8Array][];
+  /** The names that the store's last `list` came across. */
+  listed: string[];
+  read(name: string): Uint8Array;
   add(name: string, memo: Uint8Array): void;
   remove(name: string): void;
 };
@@ -53,22 +55,21 @@ const TOLD = /^-([0-9a-f]{8})([0-9a-f]{4})/;
 
 export const hash = (...parts: (string | Uint8Array)[]): string => bytesToHex(sha256(join(...parts)));
 
-const keysIn = (storage: Storage, prefix: string) =>
-  Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "").filter((it) =>
-    it.startsWith(prefix),
-  );
-
 /** A receipt is an item's key, and its hash the value. Release 0.2.0 left the value empty. */
 export const storeIn = (storage: Storage): Store => ({
-  list: () =>
-    keysIn(storage, PREFIX).map((key) => {
+  list() {
+    const keys = Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "");
+    const under = (prefix: string) => keys.filter((it) => it.startsWith(prefix));
+    this.memos.listed = under(MEMO).map((it) => it.slice(MEMO.length));
+    return under(PREFIX).map((key) => {
       const [text, value] = [key.slice(PREFIX.length), storage.getItem(key) ?? ""];
       const [start = "", by, floor] = TOLD.exec(value) ?? [];
       const isWhole =
         hasReceiptsShape(text) && [start, start + hash(text).slice(start.length)].includes(value);
       const told = (note: string) => (by && note.startsWith(by) ? parseInt(floor!, 16) : undefined);
       return { key, text, isDamaged: !isWhole, told };
-    }),
+    });
+  },
   add(receipt) {
     storage.setItem(PREFIX + receipt, hash(receipt));
     return PREFIX + receipt;
@@ -83,12 +84,12 @@ export const storeIn = (storage: Storage): Store => ({
   },
   remove: (key) => storage.removeItem(key),
   memos: {
-    list: (prefix) =>
-      keysIn(storage, MEMO + prefix).map((key) => {
-        let memo: Uint8Array = new Uint8Array();
-        succeeds(() => (memo = hexToBytes(storage.getItem(key)!)));
-        return [key.slice(MEMO.length), memo];
-      }),
+    listed: [],
+    read(name) {
+      let memo: Uint8Array = new Uint8Array();
+      succeeds(() => (memo = hexToBytes(storage.getItem(MEMO + name)!)));
+      return memo;
+    },
     add: (name, memo) => storage.setItem(MEMO + name, bytesToHex(memo)),
     remove: (name) => storage.removeItem(MEMO + name),
   },

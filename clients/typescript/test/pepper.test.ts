@@ -65,13 +65,13 @@ test("a retry sends no finish once the record has another pepper", async () => {
   }
 });
 
-test("a token that says nothing of its pepper makes no record", async () => {
+test("a token that says nothing of its pepper replaces no record", async () => {
   const fleet = new FakeFleet([new Vault().store(PASSWORD, KEY).serve]);
   const account = fleet.account();
   account.renew(credentialsWith(PEPPER, false));
   assert.equal((await fleet.run(account.repair(KEY, "quince-hedge-7"))).result, "denied");
-  assert.equal((await fleet.run(account.enroll(PASSWORD, KEY))).result, "denied");
   assert.equal(fleet.finishes.length, 0);
+  assert.equal((await fleet.run(account.enroll(PASSWORD, KEY))).result, "exists");
 });
 
 test("a call that loses to a repair is denied, and leaves nothing in doubt", async () => {

@@ -14,7 +14,8 @@ use sha2::Sha256;
 
 use crate::{Credentials, FleetFile, Obstacle, Outcome, Spelling};
 
-const UNTAGGED: &str = "an enrollment, a move or a repair needs a token with the claim pepper_tag; update the account service";
+const UNTAGGED: &str =
+    "a move or a repair needs a token with the claim pepper_tag; update the account service";
 
 secret_bytes! {
     /// The account service's, and never an app's. It cannot be changed, and losing it loses every key.
@@ -59,17 +60,28 @@ pub fn tag(
     hex::encode(&mac[..8])
 }
 
+/// What a wrong pepper would spoil.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stake {
+    /// The account service's own check of its secret will do, as it did before tokens had tags.
+    NewRecord,
+    /// The write gives up a record that may be good, so the token must vouch for the pepper.
+    StoredKey,
+}
+
 /// For a write that no earlier record guards against a wrong pepper.
 pub(crate) fn check_tag(
     credentials: &Credentials,
     file: &FleetFile,
     account: &AccountId,
+    stake: Stake,
 ) -> Result<(), Outcome> {
     let (Some(pepper), Some(secret)) = (&credentials.pepper, &file.pepper) else {
         return Ok(());
     };
     let reason = match claimed_pepper_tag(&credentials.token) {
         Ok(Some(claimed)) if claimed == tag(pepper, secret, &file.fleet, account) => return Ok(()),
+        Ok(None) if stake == Stake::NewRecord => return Ok(()),
         Ok(None) => UNTAGGED.into(),
         _ => Obstacle::OtherPepper.to_string(),
     };

@@ -3,12 +3,14 @@
 import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { hash, type Store, type Stored } from "../store.js";
+import { hash, type MemoStore, type Store, type Stored } from "../store.js";
 
 const [ENDING, TOLD, NOTED] = [".receipt", ".told", ".noted"];
 
 export const folder = (path: string): Store => ({
-  list: () => list(path, []),
+  list() {
+    return list(path, this.memos, []);
+  },
   add(receipt) {
     fs.mkdirSync(path, { recursive: true });
     const draft = `${randomUUID()}.draft`;
@@ -33,10 +35,8 @@ export const folder = (path: string): Store => ({
   untell: (note) => untell(path, note),
   remove: (name) => fs.rmSync(join(path, name), { force: true }),
   memos: {
-    list: (prefix) =>
-      namesIn(path)
-        .filter((name) => name.startsWith(prefix))
-        .map((name) => [name, fs.readFileSync(join(path, name))]),
+    listed: [],
+    read: (name) => fs.readFileSync(join(path, name)),
     add(name, memo) {
       fs.mkdirSync(path, { recursive: true });
       fs.writeFileSync(join(path, name), memo, { flush: true });
@@ -48,8 +48,9 @@ export const folder = (path: string): Store => ({
   hasNote: (note) => fs.existsSync(join(path, note + NOTED)),
 });
 
-function list(path: string, gone: string[]): Stored[] {
+function list(path: string, memos: MemoStore, gone: string[]): Stored[] {
   const names = namesIn(path);
+  memos.listed = names.filter((name) => name.endsWith(".memo"));
   const [found, notes] = [[] as Stored[], names.filter((name) => name.includes(TOLD)).join()];
   for (const key of names.filter((name) => name.endsWith(ENDING))) {
     let text = "";
@@ -57,7 +58,7 @@ function list(path: string, gone: string[]): Stored[] {
       text = fs.readFileSync(join(path, key), "utf8");
     } catch (error) {
       // Another process has just replaced it, with one that this listing may lack.
-      if (isGone(error) && !gone.includes(key)) return list(path, [...gone, key]);
+      if (isGone(error) && !gone.includes(key)) return list(path, memos, [...gone, key]);
     }
     const told = (note: string) =>
       new RegExp(`${note}\\.(\\d{1,5})\\${TOLD}`).exec(notes)?.slice(1).map(Number)[0];

@@ -90,9 +90,10 @@ impl Account {
     /// While the folder cannot be read, so is every call but a status.
     pub fn keep_receipts_in(&mut self, folder: impl Into<PathBuf>) -> io::Result<()> {
         let bindings = self.sessions().map(|it| it.binding().clone()).collect();
-        let folder = folder.into();
+        let (folder, receipts) = (folder.into(), self.receipts.clone());
         for session in self.sessions_mut() {
-            session.keep_memos_in(MemoFolder::new(folder.clone(), session.binding()));
+            let memos = MemoFolder::new(folder.clone(), receipts.clone(), session.binding());
+            session.keep_memos_in(memos);
         }
         self.receipts.set_folder(folder, bindings);
         self.save_receipts();

@@ -7,20 +7,24 @@ use std::path::PathBuf;
 use hushvault_protocol::exchange::Binding;
 use sha2::{Digest, Sha256};
 
+use super::receipts::Receipts;
 use crate::machine::MemoStore;
 
 pub struct MemoFolder {
     path: PathBuf,
     account: String,
+    /// They list the folder before each call.
+    receipts: Receipts,
     /// Its own are locked, so that no other process takes a try that is under way for one that was left.
     locked: Vec<File>,
 }
 
 impl MemoFolder {
-    pub fn new(path: PathBuf, Binding { fleet, account }: &Binding) -> Self {
+    pub fn new(path: PathBuf, receipts: Receipts, Binding { fleet, account }: &Binding) -> Self {
         Self {
             path,
             account: hash(&[&fleet.0, account.as_str().as_bytes()].concat()),
+            receipts,
             locked: Vec::new(),
         }
     }
@@ -55,12 +59,8 @@ impl MemoFolder {
 
 impl MemoStore for MemoFolder {
     fn load(&mut self) -> Vec<Vec<u8>> {
-        let files = fs::read_dir(&self.path)
-            .into_iter()
-            .flatten()
-            .map_while(Result::ok);
-        let own = files.filter(|it| it.file_name().to_string_lossy().starts_with(&self.account));
-        own.filter_map(|it| self.read(it.path())).collect()
+        let own = self.receipts.last_listed(&self.account).into_iter();
+        own.filter_map(|it| self.read(self.path.join(it))).collect()
     }
 
     fn save(&mut self, memo: &[u8]) {

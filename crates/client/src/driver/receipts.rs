@@ -55,6 +55,8 @@ struct Folder {
     /// Every file that it has read or made, with the floor that was told of it. If one that will not go were read again,
     /// it would have every try refused.
     seen: HashSet<(String, Option<Told>)>,
+    /// The files that were no receipts, at the last look.
+    others: Vec<String>,
 }
 
 /// A floor, and the number of the binding that it is for.
@@ -68,13 +70,14 @@ impl std::fmt::Debug for Receipts {
 
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
-        let (known, damaged, seen) = Default::default();
+        let (known, damaged, seen, others) = Default::default();
         self.lock().folder = Some(Folder {
             path,
             bindings,
             known,
             damaged,
             seen,
+            others,
         });
     }
 
@@ -85,6 +88,13 @@ impl Receipts {
     /// The receipts that have appeared in the folder since the last look, and may be the account's in any of its fleets.
     pub fn load(&self) -> io::Result<Vec<String>> {
         (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), Folder::load)
+    }
+
+    /// The other files with this prefix that the last look found.
+    pub fn last_listed(&self, prefix: &str) -> Vec<String> {
+        let places = self.lock();
+        let names = places.folder.iter().flat_map(|it| &it.others);
+        names.filter(|it| it.starts_with(prefix)).cloned().collect()
     }
 
     /// No other thread saves between the making of the receipt and its saving.
@@ -181,12 +191,14 @@ impl Folder {
     }
 
     /// Their names and texts. One that cannot be read has no text.
-    fn unseen_files(&self) -> io::Result<Vec<(String, Option<Told>, String)>> {
+    fn unseen_files(&mut self) -> io::Result<Vec<(String, Option<Told>, String)>> {
         let mut gone = HashSet::new();
         'listing: loop {
             let (names, mut unseen) = (self.names()?, Vec::new());
             let notes = Vec::from_iter(names.iter().filter(|it| it.contains(TOLD)).cloned());
-            for name in names.into_iter().filter(|it| it.ends_with(ENDING)) {
+            let receipts;
+            (receipts, self.others) = names.into_iter().partition(|it| it.ends_with(ENDING));
+            for name in receipts {
                 let told = self.told(&notes, &name).iter().map(|it| it.1).max();
                 if self.seen.contains(&(name.clone(), told)) {
                     continue;

@@ -23,6 +23,9 @@ pub struct Attempt {
     pub first: Version,
     /// The version that its last `Finish` was for.
     pub last: Version,
+    /// The first version that it went to with memos. No recall shows whether it was counted there as one of theirs,
+    /// since that would test a password for free.
+    pub had_memos_at: Option<Version>,
 }
 
 pub enum Deed {
@@ -55,6 +58,7 @@ impl Attempt {
             last_finish: None,
             first: Version::MAX,
             last: 0,
+            had_memos_at: None,
         }
     }
 

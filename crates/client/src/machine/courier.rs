@@ -3,7 +3,7 @@
 //! Everything here acts on what gateways say in the clear, which anyone can forge. So it may choose where and
 //! when to send the same bytes again, and give a reason for a failure. It can conclude nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,7 @@ pub struct Call {
     /// The sites that have said so of this call.
     without_majority: BTreeSet<usize>,
     overloaded: BTreeSet<usize>,
+    against_the_pass: BTreeMap<usize, Obstacle>,
 }
 
 /// A reply, as far as it matters to the choice of gateway.
@@ -181,6 +182,7 @@ impl Courier {
             told_to_wait: None,
             without_majority: BTreeSet::new(),
             overloaded: BTreeSet::new(),
+            against_the_pass: BTreeMap::new(),
         };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.begin(&call, turn);
@@ -220,12 +222,20 @@ impl Courier {
     /// The best reason so far why the last call has no answer.
     ///
     /// A site that is cut off says `no_majority` too, and silent ones may be serving others. So most must say it.
+    /// And if most turn the pass down, no other site's word may keep the app from renewing it.
     pub fn obstacle(&self) -> Obstacle {
-        let said_by = self.call.iter().flat_map(|it| &it.without_majority);
-        match said_by.filter(|it| self.no_witness != Some(**it)).count() > self.sites / 2 {
-            true => Obstacle::NoMajority,
-            false => self.obstacle,
+        let Some(call) = &self.call else {
+            return self.obstacle;
+        };
+        match call.against_the_pass.values().max() {
+            Some(it) if self.are_most(call.against_the_pass.keys()) || self.is_hopeless() => *it,
+            _ if self.are_most(call.without_majority.iter()) => Obstacle::NoMajority,
+            _ => self.obstacle,
         }
+    }
+
+    fn are_most<'a>(&self, sites: impl Iterator<Item = &'a usize>) -> bool {
+        sites.filter(|it| self.no_witness != Some(**it)).count() > self.sites / 2
     }
 
     pub fn is_hopeless(&self) -> bool {
@@ -375,6 +385,9 @@ impl Courier {
             Hint::ExpiredPass => (Obstacle::Credentials, refused),
         };
         self.obstacle = self.obstacle.max(obstacle);
+        if let Hint::BadPass | Hint::ExpiredPass = hint {
+            call.against_the_pass.insert(from.site, obstacle);
+        }
         if matches!(hint, Hint::Unreadable | Hint::BadPass | Hint::ExpiredPass)
             && self.no_witness != Some(from.site)
             && !self.rejected_by.contains(&from.site)

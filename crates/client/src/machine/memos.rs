@@ -114,7 +114,7 @@ impl Memos {
     /// counted under one.
     pub fn clear(&mut self) {
         let own = self.own.drain(..).map(|(_, memo)| memo);
-        for memo in own.chain(self.inherited.iter().cloned()) {
+        for memo in own.chain(self.store.load()) {
             self.store.remove(&memo);
         }
     }

@@ -672,3 +672,21 @@ fn a_password_that_was_given_up_before_its_finish_is_never_sent() {
         assert_eq!(world.vault.shares().len(), 1);
     }
 }
+
+/// See `journal/bugs/busy-site-hides-a-bad-pass.md`.
+#[test]
+fn one_busy_site_does_not_hide_that_the_others_turn_the_pass_down() {
+    for (hint, expected) in [
+        (Hint::BadPass, Obstacle::BadPass),
+        (Hint::ExpiredPass, Obstacle::Credentials),
+    ] {
+        let mut world = World::usual();
+        world.mood = Box::new(move |gateway, _| match gateway.site {
+            HOME => Mood::Says(Hint::Overload),
+            _ => Mood::Says(hint),
+        });
+        let outcome = world.recover(PASSWORD);
+        let is_told = matches!(outcome, Outcome::Refused { reason } if reason == expected);
+        assert!(is_told, "{outcome}");
+    }
+}

@@ -62,18 +62,42 @@ fn a_box_that_knows_no_memos_still_gives_the_key() {
     assert!(disk.load().is_empty());
 }
 
+/// See `journal/bugs/retyped-try-is-said-to-be-free.md`.
 #[test]
-fn a_try_that_may_be_counted_under_a_memo_is_not_made_anew_on_a_later_record() {
-    let (mut world, _) = restarted_after("typo");
-    world.conduct = at_finish(|vault, call, _| {
-        vault.serve(call);
-        None
-    });
-    assert_eq!(world.recover("typo").name(), "unknown");
-    world.conduct = honest();
-    world.vault.write(world.vault.record.clone());
-    assert_eq!(world.recover("typo").name(), "refused");
-    assert_eq!(world.vault.wrong.len(), 1);
+fn a_try_that_may_be_counted_under_a_memo_is_neither_made_anew_nor_said_to_be_free() {
+    for is_erased in [false, true] {
+        let (mut world, _) = restarted_after("typo");
+        world.conduct = at_finish(|vault, call, _| {
+            vault.serve(call);
+            None
+        });
+        assert_eq!(world.recover("typo").name(), "unknown");
+        world.conduct = honest();
+        (world.vault).write(world.vault.record.clone().filter(|_| !is_erased));
+        assert_eq!(world.recover("typo").name(), "unknown");
+        assert_eq!(world.vault.wrong.len(), 1);
+        let next = if is_erased { "no_account" } else { "key" };
+        assert_eq!(world.recover(PASSWORD).name(), next);
+    }
+}
+
+/// See `journal/bugs/memos-stay-on-the-phone.md`.
+#[test]
+fn a_deletion_removes_the_memos_of_an_earlier_process() {
+    let (mut world, mut disk) = restarted_after("typo");
+    assert_eq!(world.call(AppRequest::Delete).name(), "locked");
+    assert!(disk.load().is_empty());
+}
+
+/// See `journal/bugs/a-new-process-forgets.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_typo_whose_memo_was_not_kept_is_one_guess_too() {
+    let (mut world, disk) = restarted_after("typo");
+    disk.0.lock().unwrap().clear();
+    assert_eq!(world.recover("typo").name(), "wrong");
+    deliver_everything(&mut world);
+    assert_eq!(world.vault.wrong.len(), 1, "known issue");
 }
 
 #[test]

@@ -183,7 +183,7 @@ fn only_a_repair_with_the_key_replaces_such_a_record() {
 }
 
 #[test]
-fn a_token_that_says_nothing_of_its_pepper_makes_no_record() {
+fn a_token_that_says_nothing_of_its_pepper_replaces_no_record() {
     let mut world = World::usual();
     let issuer = hushvault_edge::token::Issuer::from_seed([9; 32]);
     let token = issuer.mint_with_id(&FLEET, &binding().account, ms(0)..ms(1 << 40), [0; 12]);
@@ -194,12 +194,12 @@ fn a_token_that_says_nothing_of_its_pepper_makes_no_record() {
     world.session.renew(untagged).unwrap();
     let (key, new) = (BackupKey::new(KEY), typed(NEW));
     assert_eq!(world.call(AppRequest::Repair { key, new }).name(), "denied");
+    assert_eq!(world.vault.opens, 0);
     let (key, password) = (BackupKey::new(KEY), typed(NEW));
     assert_eq!(
         world.call(AppRequest::Enroll { password, key }).name(),
-        "denied"
+        "exists"
     );
-    assert_eq!(world.vault.opens, 0);
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
 }
 

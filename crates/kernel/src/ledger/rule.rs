@@ -125,6 +125,11 @@ impl Head {
         for earlier in &mut attempt.forerunners {
             earlier.is_counted = self.tallies.has(earlier.id);
         }
+        // Nothing is counted after the tenth guess, and only its own id can still hear that it was that one.
+        if self.guesses_left() == 1 {
+            let counted = attempt.forerunners.iter().filter(|it| it.is_counted);
+            attempt.forerunners = counted.cloned().collect();
+        }
     }
 
     /// The named lanes that might still compare, or have compared a try that this head lacks. Each comes with the try

@@ -140,6 +140,9 @@ impl Account {
         if let Outcome::Enrolled { .. } | Outcome::Changed | Outcome::Erased = outcome {
             self.other().memory_mut().start_afresh(Version::MAX);
         }
+        if took_effect(&outcome) || matches!(outcome, Outcome::Key { .. }) {
+            self.other().clear_memos();
+        }
         outcome
     }
 

@@ -14,7 +14,7 @@ use super::{EVENTS_AT_ONCE, LONGEST_SLEEP, Wires};
 use crate::machine::{Effect, Errand, Event, Question, Session};
 use crate::{BadAccount, Obstacle, Outcome};
 
-pub const OUTDATED: &str =
+const OUTDATED: &str =
     "a fleet does not know how accounts move; upgrade both before an app names a predecessor";
 
 /// `None` is a locked account.
@@ -25,7 +25,7 @@ pub async fn ask(
     (session, wires): (&mut Session, &mut Wires),
     (epoch, tell): (Instant, &Tell<'_>),
     question: Question,
-) -> Heard {
+) -> Result<Answer, Outcome> {
     session.set_date(super::date());
     let mut errand = Errand::new(session, question, epoch.elapsed());
     let (mut timer, mut buffer) = (pin!(sleep(LONGEST_SLEEP)), Vec::new());
@@ -66,20 +66,26 @@ pub async fn ask(
         false => Outcome::Refused { reason },
     });
     match answer? {
-        Answer::Whereabouts(whereabouts) => Ok(Some(whereabouts)),
-        Answer::Locked => Ok(None),
         Answer::Denied(denial) if errand.is_in_doubt() && denial != Denial::OutOfScope => {
             let reason = Obstacle::Credentials;
             Err(Outcome::Unknown { reason })
         }
-        Answer::Denied(denial) => Err(BadAccount::Token(denial).into()),
-        Answer::Invalid(Objection::Malformed) => Err(invalid(OUTDATED)),
-        Answer::Invalid(objection) => Err(invalid(objection)),
         // A gateway may deliver it again once the budget is raised.
         Answer::AllowanceSpent if errand.is_in_doubt() => {
             let reason = Obstacle::AllowanceSpent;
             Err(Outcome::Unknown { reason })
         }
+        answer => Ok(answer),
+    }
+}
+
+pub fn whereabouts_in(answer: Answer) -> Heard {
+    match answer {
+        Answer::Whereabouts(whereabouts) => Ok(Some(whereabouts)),
+        Answer::Locked => Ok(None),
+        Answer::Denied(denial) => Err(BadAccount::Token(denial).into()),
+        Answer::Invalid(Objection::Malformed) => Err(invalid(OUTDATED)),
+        Answer::Invalid(objection) => Err(invalid(objection)),
         Answer::AllowanceSpent => Err(failure(Obstacle::AllowanceSpent)),
         _ => Err(failure(Obstacle::FalseFleet)),
     }

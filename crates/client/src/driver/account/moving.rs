@@ -16,13 +16,14 @@ use hushvault_protocol::Version;
 use hushvault_protocol::moving::{Destination, Move, Notice, Predecessor, Voucher, Whereabouts};
 use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::Denial;
-use hushvault_protocol::wire::Objection;
+use hushvault_protocol::wire::{Answer, Objection};
 use tokio::time::timeout;
 
 use super::doubts::Steps;
-use super::errands::{Heard, OUTDATED, ask, failure, invalid};
+use super::errands::{Heard, ask, failure, invalid, whereabouts_in};
 use super::{Account, Wires};
 use crate::machine::{AppRequest, Bookmark, Question, Session};
+use crate::pepper::Stake;
 use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Password, Spelling};
 
 /// How long an account that the old fleet has waits for the new one, which alone can show that claim to be outdated.
@@ -119,7 +120,7 @@ impl Account {
         let Place::Old(version) = self.locate().await? else {
             return Ok(());
         };
-        self.check_the_credentials_of_a_move()?;
+        self.check_the_credentials_of_a_move(Stake::StoredKey)?;
         // Only the old fleet knows whether a token with no scope may leave. No account has this version.
         if (self.side(Side::Old).check_scope(|it| it == Scope::UNSTATED)).is_ok() {
             let leave = Move::Leave {
@@ -151,10 +152,10 @@ impl Account {
     }
 
     /// Nothing may leave the old fleet that the new one would then deny, or store under a wrong pepper.
-    fn check_the_credentials_of_a_move(&mut self) -> Result<(), Outcome> {
+    fn check_the_credentials_of_a_move(&mut self, stake: Stake) -> Result<(), Outcome> {
         self.side(Side::Old).check_scope(Scope::may_leave)?;
         self.side(Side::New).check_scope(Scope::may_move_in)?;
-        self.side(Side::New).check_pepper()
+        self.side(Side::New).check_pepper(stake)
     }
 
     /// The old fleet's count stops when an account leaves. A try that it recalls after that is always outdated.
@@ -296,7 +297,7 @@ impl Account {
                     return Err(invalid(ASTRAY));
                 }
             };
-            self.check_the_credentials_of_a_move()?;
+            self.check_the_credentials_of_a_move(Stake::NewRecord)?;
             let leave = Move::Leave {
                 version,
                 to: self.with_no_record(),
@@ -346,11 +347,15 @@ impl Account {
 
     /// The call's outcome is true whether or not this gets through.
     async fn try_to_carry_a_notice(&mut self) {
-        timeout(NOTICE_TIME, self.carry_a_notice()).await.ok();
+        let carried = async {
+            let answer = self.answer_to(Side::Old, Move::Ask).await?;
+            self.carry_the_notice_in(answer).await
+        };
+        timeout(NOTICE_TIME, carried).await.ok();
     }
 
-    async fn carry_a_notice(&mut self) -> Result<(), Outcome> {
-        if let Some(Whereabouts::Stayed(notice)) = self.step(Side::Old, Move::Ask).await? {
+    async fn carry_the_notice_in(&mut self, answer: Answer) -> Result<(), Outcome> {
+        if let Some(Whereabouts::Stayed(notice)) = whereabouts_in(answer)? {
             let from = self.pair().from;
             self.step(Side::New, Move::Tell { from, notice }).await?;
         }
@@ -359,10 +364,10 @@ impl Account {
 
     /// Ends any copy from before this version, at which the old fleet has been heard to have the record.
     async fn clear_the_way(&mut self, version: Version) -> Result<(), Outcome> {
-        match self.carry_a_notice().await {
+        match self.answer_to(Side::Old, Move::Ask).await? {
             // A fleet of 0.2.0 signs no notice.
-            Err(Outcome::Invalid { reason }) if reason == OUTDATED => {}
-            carried => return carried,
+            Answer::Invalid(Objection::Malformed) => {}
+            answer => return self.carry_the_notice_in(answer).await,
         }
         (self.side(Side::New).check_scope(Scope::may_delete)).map_err(|_| invalid(IN_THE_WAY))?;
         let (from, notice) = (self.pair().from, Notice::unsigned(version));
@@ -412,8 +417,9 @@ impl Account {
         ];
         sides.rotate_left(usize::from(pair.faces == Side::New));
         let tell = Mutex::new(&mut self.tell);
-        let [old, new] =
-            sides.map(|it| ask(it, (self.epoch, &tell), Question::Whereabouts(pair.from)));
+        let [old, new] = sides
+            .map(|it| ask(it, (self.epoch, &tell), Question::Whereabouts(pair.from)))
+            .map(|answer| async move { whereabouts_in(answer.await?) });
         let (mut old, mut new) = (pin!(old), pin!(new));
         let (side, first) = poll_fn(|context| match new.as_mut().poll(context) {
             Poll::Ready(heard) => Poll::Ready((Side::New, heard)),
@@ -455,6 +461,10 @@ impl Account {
     }
 
     async fn step(&mut self, side: Side, step: Move) -> Heard {
+        whereabouts_in(self.answer_to(side, step).await?)
+    }
+
+    async fn answer_to(&mut self, side: Side, step: Move) -> Result<Answer, Outcome> {
         let pair = self.moving.as_mut().expect("it has a predecessor");
         let side = match pair.faces == side {
             true => (&mut self.session, &mut self.wires),

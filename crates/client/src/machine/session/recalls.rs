@@ -126,9 +126,10 @@ impl State {
                 if running.is_superseded
                     && (running.operation.goal == Goal::Recover || running.operation.resets()) =>
             {
+                let outcome = running.if_counted(&Outcome::NoAccount, present);
                 // If it may yet arrive, it stays in the bookmark.
                 running.attempt.take_if(|it| it.last >= present);
-                self.settle(Outcome::NoAccount)
+                self.settle(outcome.unwrap_or(Outcome::NoAccount))
             }
             (Fate::Unseen, _) if running.is_superseded && !is_dead => {
                 Some(self.fail(Obstacle::Overtaken))
@@ -161,9 +162,8 @@ impl State {
         let running = self.running.as_mut()?;
         let own = running.attempt.as_ref()?.write();
         let others = self.memory.bookmark().filter(|it| !it.is_only(own));
-        // No recall shows whether it was counted as a memo's try, since that would test a password for free.
-        let may_be_counted = self.memos.as_ref().is_some_and(|it| it.are_sent());
-        if !running.is_repeat || running.operation.goal == Goal::Recover && !may_be_counted {
+        let may_be_counted = running.attempt.as_ref()?.had_memos_at.is_some();
+        if !may_be_counted && (!running.is_repeat || running.operation.goal == Goal::Recover) {
             // It was never counted, so a second `x` is no second guess. The request goes on as if it began now.
             (running.attempt, running.is_repeat) = (None, false);
             if others.is_none() {

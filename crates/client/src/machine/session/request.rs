@@ -16,7 +16,7 @@ use crate::machine::operation::{Goal, Operation};
 use crate::machine::timing::TICKET_LIFE;
 use crate::machine::{AppRequest, StretchResult, Turn};
 use crate::password::Terms;
-use crate::pepper::Checks;
+use crate::pepper::{Checks, Stake};
 use crate::{Field, Obstacle, Outcome};
 
 pub struct Running {
@@ -129,6 +129,22 @@ impl Running {
         self.attempt_in_doubt().filter(|it| it.share().is_some())
     }
 
+    /// Once its record is gone, a try that left with memos cannot be said to have cost nothing. Gives what is said
+    /// instead, which tells the app to make no repeat.
+    pub fn if_counted(&self, outcome: &Outcome, present: Version) -> Option<Outcome> {
+        let version = self.attempt.as_ref()?.had_memos_at?;
+        let reason = match *outcome {
+            Outcome::NoAccount => Obstacle::MaybeChanged,
+            _ if version >= present => return None,
+            Outcome::Refused { reason } if reason == Obstacle::OwnChange => reason,
+            Outcome::Refused { .. } | Outcome::Denied { .. } | Outcome::Invalid { .. } => {
+                Obstacle::MaybeChanged
+            }
+            _ => return None,
+        };
+        Some(Outcome::Unknown { reason })
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         match self.clock {
             Clock::Running { deadline } => Some(deadline),
@@ -211,8 +227,12 @@ impl State {
             Goal::Repair => Some(|it| it.may_open(Purpose::Reset)),
             _ => None,
         };
-        let needs_tag =
-            matches!(operation.goal, Goal::Repair | Goal::Enroll) && attempt.is_none() && may_begin;
+        let stake = match operation.goal {
+            _ if attempt.is_some() || !may_begin => None,
+            Goal::Enroll => Some(Stake::NewRecord),
+            Goal::Repair => Some(Stake::StoredKey),
+            _ => None,
+        };
         self.running = Some(Running {
             operation,
             step: subject.map_or(Step::Acting, Step::Recalling),
@@ -235,7 +255,7 @@ impl State {
         if let Some(Err(denial)) = needed_scope.map(|it| self.check_scope(it)) {
             return Some(Ending::With(denial.into()));
         }
-        if needs_tag && let Err(denial) = self.check_pepper() {
+        if let Some(Err(denial)) = stake.map(|it| self.check_pepper(it)) {
             return Some(Ending::With(denial));
         }
         (!may_begin).then(|| self.fail(Obstacle::NotSaved))
@@ -302,6 +322,11 @@ impl State {
     /// Ends the request with an outcome that leaves its attempt in no doubt.
     pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
         let running = self.running.as_mut()?;
+        let outcome = match running.if_counted(&outcome, self.highest_version) {
+            // A write stays in doubt, and so is never made anew with a password that may be wrong by now.
+            Some(it) if running.operation.goal != Goal::Recover => return Some(Ending::With(it)),
+            other => other.unwrap_or(outcome),
+        };
         if let Some(share) = running.attempt.as_ref().and_then(Attempt::share) {
             self.memos.iter_mut().for_each(|it| it.settle(share));
         }
@@ -317,12 +342,12 @@ impl State {
 
     /// The same, if no earlier write matters any more.
     pub(super) fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
+        self.clear_memos();
         self.had_made(Version::MAX, outcome)
     }
 
     /// The same, for a write that made this version before the request began. Tries may have gone to it since.
     pub(super) fn had_made(&mut self, version: Version, outcome: Outcome) -> Option<Ending> {
-        self.memos.iter_mut().for_each(|it| it.clear());
         (self.ticket, self.record_terms) = (None, Terms::new(self.fleet.file().stretching));
         self.memory.start_afresh(version);
         self.settle(outcome)

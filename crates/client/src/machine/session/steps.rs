@@ -7,7 +7,7 @@ use hushvault_edge::exchange::ClientExchange;
 use hushvault_edge::pass::MAX_PASS_S;
 use hushvault_protocol::MAX_VERSION;
 use hushvault_protocol::token::claimed_scope;
-use hushvault_protocol::wire::{Objection, Open, Purpose};
+use hushvault_protocol::wire::{Finish, Objection, Open, Purpose};
 
 use super::request::{Clock, Ending};
 use super::{Asked, State};
@@ -244,6 +244,9 @@ impl State {
         running.retries.finishes = running.retries.finishes.saturating_add(1);
         attempt.unsettled = attempt.unsettled.saturating_add(1);
         (attempt.first, attempt.last, attempt.last_finish) = (first, last, Some(sealed.clone()));
+        if let Finish::TryAfter(..) = finish {
+            attempt.had_memos_at.get_or_insert(last);
+        }
         let work = if attempt.writes() {
             Work::AtHome
         } else {

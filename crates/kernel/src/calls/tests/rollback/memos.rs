@@ -140,21 +140,18 @@ fn a_memo_that_is_made_anew_gets_no_counted_guess_compared_with_a_later_record()
     assert!(one.tries(TYPO, &[&memo.bytes]).starts_with("Retyped"));
 }
 
-/// See `journal/bugs/a-new-process-forgets.md`.
+/// See `journal/bugs/retyped-try-is-said-to-be-free.md`.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_try_that_is_counted_under_a_memo_is_recalled_as_wrong() {
+fn a_tenth_guess_that_fits_a_memo_hears_that_it_was_wrong_however_often_it_is_sent() {
     let mut one = OneBox::enrolled();
-    let ((_, memo), opened, again) = (one.noted(TYPO, &[]), one.exchange(), typed(TYPO));
-    let offset = again.offset_from(&STORED);
-    let finish = Finish::TryAfter(
-        one.scene.message(&opened, &again),
-        vec![Link { memo, offset }],
-    );
-    assert!(
-        one.says(&opened.ticket.seal(&finish, rand::random()))
-            .starts_with("Retyped")
-    );
-    let recall = one.scene.opening(Purpose::Recall(again.share()));
-    assert!(one.says(&recall).starts_with("Wrong"), "known issue");
+    for other in 10..19 {
+        one.tries(other, &[]);
+    }
+    let (first, memo) = one.noted(TYPO, &[]);
+    let (again, _) = one.noted(TYPO, &[&memo]);
+    for _ in 0..2 {
+        let answer = one.says(&again);
+        assert!(answer.ends_with("guesses_left: 0 }"), "{answer}");
+    }
+    assert_eq!(one.says(&first), "Locked");
 }
