@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same, with_check, with_pepper
 from relay import Relay
-from stage import PASSWORD, Stage
+from stage import PASSWORD, Fleet, Stage
 from two_fleets import KEY, Name
 
 ALL: list[Callable[[Stage], None]] = []
@@ -237,3 +237,72 @@ def a_preparation_with_a_successor_finds_the_fleet_and_then_gets_its_ticket(stag
     relay = behind_a_relay_to_the_old(stage)
     stage.expect("ok", "prepare")
     assert len(relay.calls) >= 2, relay.calls
+
+
+def name_the_predecessor(stage: Stage, *flags: str) -> None:
+    stage.fleet.order("predecessor", "--file", stage.other.folder / "fleet.json", *flags)
+
+
+def new_fleet(stage: Stage) -> Fleet:
+    """For a case whose orders would be in the way of later ones."""
+    fleet: Fleet = stage.enter_context(Fleet.start("--cheap-stretching"))
+    return fleet
+
+
+@case
+def a_deletion_that_leaves_a_named_predecessor_out_is_invalid(stage: Stage) -> None:
+    stage.other, stage.fleet = stage.fleet, new_fleet(stage)
+    name_the_predecessor(stage)
+    enroll_in_the_old(stage)
+    stage.new_phone(credentials=stage.fleet.credentials(stage.name, "--scope", "delete"))
+    stage.expect("invalid", "delete")
+    same(stage.fleet.rust("delete", stage.name), "invalid")
+    new_phone(stage)
+    stage.expect("active 10", "move", PASSWORD)
+    stage.new_phone()
+    stage.expect("locked", "delete")
+
+    # A successor that was rolled back to before a move sees just this.
+    stage.name += "+"
+    enroll_in_the_old(stage)
+    same(tablet(stage).app(new_fleet(stage), stage.other).ask("move", PASSWORD), "active 10")
+    new_phone(stage, scope="delete")
+    for outcome, call in [("invalid", "status"), ("locked", "delete"), ("locked", "status")]:
+        stage.expect(outcome, call)
+
+
+@case
+def a_key_whose_move_out_of_a_lost_fleet_was_cut_off_enrolls_with_a_third_fleets_file(stage: Stage) -> None:
+    third, stage.other, stage.fleet = stage.other, stage.fleet, new_fleet(stage)
+    enroll_in_the_old(stage)
+    cut_a_move_off(stage)
+    name_the_predecessor(stage, "--gone")
+    stage.other, stage.fleet = stage.fleet, third
+    new_phone(stage)
+    stage.expect("invalid", "enroll", NEW_PASSWORD, KEY)
+    stage.expect("enrolled 10", "enroll", NEW_PASSWORD, stage.key)
+    stage.expect("true", "should_move")
+    stage.expect("active 10", "move", NEW_PASSWORD)
+    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD, deadline_ms=60_000), f"key {stage.key} 10")
+
+
+@case
+def an_account_that_last_saw_its_name_in_a_fleet_that_is_down_finds_it_in_the_successor(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    relay = behind_a_relay_to_the_old(stage, deadline_ms=SHORT_MS)
+    stage.expect("active 10", "status")
+    same(tablet(stage).app(stage.fleet, stage.other).ask("move", PASSWORD), "active 10")
+    relay.is_down = True
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_prepared_app_that_knows_no_successor_hears_that_the_account_has_moved(stage: Stage) -> None:
+    stage.other, stage.fleet = stage.fleet, stage.other
+    for request in [("recover", PASSWORD), ("erase", PASSWORD), ("replace_key", PASSWORD, KEY)]:
+        stage.name += "+"
+        enroll_in_the_old(stage)
+        stage.new_phone(stage.other.file, stage.other.credentials(stage.name))
+        stage.expect("ok", "prepare")
+        same(tablet(stage).app(stage.fleet, stage.other).ask("move", PASSWORD), "active 10")
+        stage.expect("invalid", *request)

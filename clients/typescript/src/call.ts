@@ -7,7 +7,7 @@ import { onAbort, type Platform } from "./platform/platform.js";
 /** An election takes less, and should not alarm anyone. */
 const TELL_AFTER_MS = 1500;
 
-const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
+export const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
 
 /** The only way to `refused`. Once a `Finish` has left, nothing but `locked` proves that it no longer matters. */
 export function toFailure(error: unknown, inDoubt = false): Failure {

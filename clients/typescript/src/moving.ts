@@ -2,7 +2,7 @@
 // goes to, and the move between them. `#locate` is that section's first table, and `route` its second.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { Call, during, toFailure } from "./call.js";
+import { Call, during, rank, toFailure } from "./call.js";
 import type { Settings } from "./options.js";
 import {
   Stop,
@@ -16,7 +16,7 @@ import {
 } from "./outcome.js";
 import { varint } from "./protocol/encoding.js";
 import { sealFinish } from "./protocol/envelope.js";
-import type { Answer, Move, Whereabouts } from "./protocol/messages.js";
+import type { Answer, Move, Objection, Whereabouts } from "./protocol/messages.js";
 import { destination, parkingId } from "./protocol/moving.js";
 import { Secrets, jobFor, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
@@ -85,14 +85,18 @@ export class Moving {
   }
 
   /** Makes the call in whichever fleet has the account. This and `move` may throw a `Stop`. */
-  async route(name: string, here: Here, signal?: AbortSignal): Promise<Outcome> {
-    if (name === "enroll") return this.#enrollInTheNew(here, signal);
+  async route(name: string, here: Here, signal?: AbortSignal, repeatsInTheOld = false): Promise<Outcome> {
+    if (name === "enroll") return this.#enrollInTheNew(here, repeatsInTheOld, signal);
     if (name === "delete") return this.#deleteInBoth(here, signal);
     // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
     // But a receipt of the new fleet shows that another screen has been there.
     if (this.shouldMove && !this.next.receipts.text) {
       const outcome = await this.#callTheOld(here, true, signal);
-      if (!isGone(outcome)) return outcome;
+      const isUnserved = "obstacle" in outcome && rank(outcome.obstacle) <= rank("no_majority");
+      const goesOn = isUnserved
+        ? (await this.#hasArrived(signal)) && outcome.result === "refused"
+        : isGone(outcome);
+      if (!goesOn) return outcome;
     }
     for (let looks = 0; looks < MOST_LOOKS; looks++) {
       const place = await this.#locate(signal);
@@ -101,6 +105,13 @@ export class Moving {
       if (!(place.is === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
     }
     throw new Stop("overtaken");
+  }
+
+  /** For when the old fleet does not serve. The account may have moved since that was last heard. */
+  async #hasArrived(signal?: AbortSignal): Promise<boolean> {
+    const call = this.#call(signal, NEW_FLEETS_SAY_MS);
+    const place = await during(call, () => this.#locate(call.signal)).catch(toFailure);
+    return "is" in place && place.is === "new";
   }
 
   /** The old fleet's count stops when an account leaves. A try that it recalls after that is always outdated. */
@@ -113,13 +124,13 @@ export class Moving {
   }
 
   /** The name moves first, so that it keeps its count, and no older app can enroll it in the old fleet as well. */
-  async #enrollInTheNew(enroll: Here, signal?: AbortSignal): Promise<Outcome> {
+  async #enrollInTheNew(enroll: Here, repeatsInTheOld: boolean, signal?: AbortSignal): Promise<Outcome> {
     this.next.checkScope("enroll");
     for (let looks = 0; looks < MOST_LOOKS; looks++) {
       const place = await this.#locate(signal);
       switch (place.is) {
         case "old":
-          return { result: "exists" };
+          return repeatsInTheOld ? enroll() : { result: "exists" };
         case "unvouched":
           return place.hasRecord ? { result: "exists" } : enroll();
         case "new":
@@ -133,7 +144,14 @@ export class Moving {
       }
       this.#checkTheCredentialsOfAMove("new_record");
       const to = destination(this.next.owner.fleet);
-      const old = await this.#step(this.old, { step: "leave", version: place.version, to }, signal);
+      const answer = await this.#answerTo(this.old, { step: "leave", version: place.version, to }, signal);
+      // A move from a still older fleet was cut off. Only an enrollment of that key, there, can take the copy's place.
+      if (objects(answer, "parked")) {
+        const outcome = await enroll();
+        this.#isLocated = outcome.result === "enrolled";
+        return outcome;
+      }
+      const old = heard(answer);
       if (old.is !== "left") continue;
       const now = await this.#arrive(old.voucher, signal).catch(toFailure);
       if ("result" in now) return inDoubt(now);
@@ -145,7 +163,11 @@ export class Moving {
   /** The old fleet comes first, since only what has not left can be locked there. */
   async #deleteInBoth(here: Here, signal?: AbortSignal): Promise<Outcome> {
     this.next.checkScope("delete");
-    const { is } = await this.#locate(signal);
+    const { is } = await this.#locate(signal).catch(async (stop: unknown) => {
+      if (toFailure(stop).result !== "invalid" || !(await this.#isStranded(signal).catch(() => false)))
+        throw stop;
+      return this.#settleIn({ is: "between" });
+    });
     if (is === "new" || is === "between") return here();
     this.session = this.old;
     const outcome = await this.#callTheOld(here, true, signal);
@@ -159,6 +181,16 @@ export class Moving {
     return here();
   }
 
+  /** Whether it has left and not arrived, though the new fleet's custodians have named the old one. */
+  async #isStranded(signal?: AbortSignal): Promise<boolean> {
+    const says = async (it: Session) => (await during(this.#call(signal), (call) => this.#ask(it, call))).is;
+    return (
+      (await says(this.old)) === "left" &&
+      (await says(this.next)) === "vacant" &&
+      objects(await this.#answerTo(this.next, { step: "ask" }, signal), "parked")
+    );
+  }
+
   /** The new fleet hears of the end of a name that `wasUsed`, since it may hold a copy, and must keep a lock. */
   async #callTheOld(here: Here, wasUsed: boolean, signal?: AbortSignal): Promise<Outcome> {
     const outcome = await here();
@@ -169,8 +201,7 @@ export class Moving {
 
   /** The call's outcome is true whether or not this gets through. */
   async #tryToCarryANotice(signal?: AbortSignal): Promise<void> {
-    const call = new Call(this.next.platform, { ...this.settings, deadlineMs: NOTICE_MS }, signal);
-    await during(call, async ({ signal }) =>
+    await during(this.#call(signal, NOTICE_MS), async ({ signal }) =>
       this.#carryTheNoticeIn(await this.#answerTo(this.old, { step: "ask" }, signal), signal),
     ).catch(toFailure);
   }
@@ -184,8 +215,7 @@ export class Moving {
   /** Ends any copy from before this version, at which the old fleet has been heard to have the record. */
   async #clearTheWay(version: number, signal?: AbortSignal): Promise<void> {
     const answer = await this.#answerTo(this.old, { step: "ask" }, signal);
-    if (answer.kind !== "invalid" || answer.objection !== "malformed")
-      return this.#carryTheNoticeIn(answer, signal);
+    if (!objects(answer, "malformed")) return this.#carryTheNoticeIn(answer, signal);
     // A fleet of 0.2.0 signs no notice.
     if (this.next.credentials.scope?.includes("delete") === false) throw invalid(IN_THE_WAY);
     const notice = join(1, varint(version), new Uint8Array(64));
@@ -348,8 +378,8 @@ export class Moving {
     });
   }
 
-  #call(signal?: AbortSignal): Call {
-    return new Call(this.next.platform, this.settings, signal);
+  #call(signal?: AbortSignal, deadlineMs = this.settings.deadlineMs): Call {
+    return new Call(this.next.platform, { ...this.settings, deadlineMs }, signal);
   }
 }
 
@@ -360,6 +390,8 @@ function heard(answer: Answer): Heard {
   if (answer.kind === "invalid") throw new Stop(objected(answer.objection));
   throw new Stop(answer.kind === "allowance_spent" ? answer.kind : "false_fleet");
 }
+
+const objects = (answer: Answer, why: Objection) => answer.kind === "invalid" && answer.objection === why;
 
 /** The old fleet has no record, and has counted nothing for this call. */
 export const isGone = (outcome: Outcome): boolean => outcome.result === "no_account" || hasMoved(outcome);

@@ -68,6 +68,11 @@ export class Run {
       this.session.checkScope(name === "repair" ? "reset" : name);
       this.session.checkPepper(name === "repair" ? "stored_key" : "new_record");
     }
+    if (name === "delete" && !this.#isRepeat && !this.session.fleet.predecessor) {
+      // A status is invalid if the key may be in a predecessor that the file leaves out.
+      const status = await this.session.status(this.call);
+      if (status.result !== "active" && status.result !== "no_account") return status;
+    }
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
     return this.#isRepeat ? undefined : this.#recallTypo();
@@ -286,6 +291,10 @@ export class Run {
           return undefined;
         }
         session.tickets.drop();
+        if (answer.objection === "moved" && name) {
+          const isInDoubt = isTry && (sent.copies > 1 || sent.hadMemosAt !== undefined);
+          return isInDoubt ? this.#overtaken(attempt) : objected(answer.objection);
+        }
         if (sent.copies === 1 || answer.objection === "other_key" || answer.objection === "parked")
           return objected(answer.objection);
         if (!name || answer.objection !== "too_many_changes") throw new Stop("overtaken");

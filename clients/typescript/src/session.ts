@@ -44,7 +44,7 @@ export class Session {
 
   constructor(
     readonly platform: Platform,
-    private readonly fleet: Fleet,
+    readonly fleet: Fleet,
     private readonly settings: Settings,
     readonly owner: Owner,
     public credentials: Credentials,

@@ -259,7 +259,15 @@ impl Account {
             || matches!(request, AppRequest::Erase { .. }) && self.session.is_repeated_by(&request);
         if self.should_move() && self.side(Side::New).receipt().is_none() && !may_be_erased {
             let outcome = self.call_the_old(request.clone(), true).await;
-            if !is_gone(&outcome) {
+            let goes_on = match outcome {
+                Outcome::Refused { reason } | Outcome::Unknown { reason }
+                    if reason <= Obstacle::NoMajority =>
+                {
+                    self.has_arrived().await && matches!(outcome, Outcome::Refused { .. })
+                }
+                _ => is_gone(&outcome),
+            };
+            if !goes_on {
                 return Ok(outcome);
             }
         }
@@ -278,12 +286,21 @@ impl Account {
         Err(failure(Obstacle::Overtaken))
     }
 
+    /// For when the old fleet does not serve. The account may have moved since that was last heard.
+    async fn has_arrived(&mut self) -> bool {
+        let place = timeout(NEW_FLEETS_SAY, self.locate()).await;
+        matches!(place, Ok(Ok(Place::New)))
+    }
+
     /// The name moves first, so that it keeps its count, and no older app can enroll it in the old fleet as well.
     async fn enroll_in_the_new(&mut self, request: AppRequest) -> Result<Outcome, Outcome> {
         self.side(Side::New).check_scope(Scope::may_enroll)?;
         for _ in 0..MOST_LOOKS {
             let version = match self.locate().await? {
                 Place::Nowhere(version) => version,
+                Place::Old(_) if self.session.is_repeated_by(&request) => {
+                    return Ok(self.call_here(request).await);
+                }
                 Place::Old(_) | Place::Unvouched { has_record: true } => {
                     return Ok(Outcome::Exists);
                 }
@@ -304,7 +321,14 @@ impl Account {
                 secret: None,
             };
             self.may_take_effect();
-            if let Some(Whereabouts::Left(voucher)) = self.step(Side::Old, leave).await?
+            let answer = self.answer_to(Side::Old, leave).await?;
+            // A move from a still older fleet was cut off. Only an enrollment of that key, there, can take the copy's place.
+            if let Answer::Invalid(Objection::Parked) = answer {
+                let outcome = self.call_here(request).await;
+                self.face(Side::Old, matches!(outcome, Outcome::Enrolled { .. }));
+                return Ok(outcome);
+            }
+            if let Some(Whereabouts::Left(voucher)) = whereabouts_in(answer)?
                 && self.arrive(voucher).await.map_err(in_doubt)? == Place::New
             {
                 return Ok(in_doubt(self.call_here(request).await));
@@ -316,7 +340,13 @@ impl Account {
     /// The old fleet comes first, since only what has not left can be locked there.
     async fn delete_in_both(&mut self) -> Result<Outcome, Outcome> {
         self.side(Side::New).check_scope(Scope::may_delete)?;
-        if !matches!(self.locate().await?, Place::New | Place::Between) {
+        let place = match self.locate().await {
+            Err(Outcome::Invalid { .. }) if self.is_stranded().await => {
+                self.settle_in(Place::Between)
+            }
+            place => place?,
+        };
+        if !matches!(place, Place::New | Place::Between) {
             self.face(Side::Old, self.should_move());
             match self.call_the_old(AppRequest::Delete, true).await {
                 Outcome::Locked => {
@@ -329,6 +359,18 @@ impl Account {
             }
         }
         Ok(self.call_here(AppRequest::Delete).await)
+    }
+
+    /// Whether it has left and not arrived, though the new fleet's custodians have named the old one.
+    async fn is_stranded(&mut self) -> bool {
+        use Whereabouts::{Left, Vacant};
+        matches!(
+            self.ask_both().await,
+            Some((Ok(Some(Left(_))), Ok(Some(Vacant(_)))))
+        ) && matches!(
+            self.answer_to(Side::New, Move::Ask).await,
+            Ok(Answer::Invalid(Objection::Parked))
+        )
     }
 
     /// The new fleet hears of the end of a name that `was_used`, since it may hold a copy, and must keep a lock.

@@ -11,7 +11,7 @@ use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Aim, Answer, Objection, Purpose};
 
 use super::recalls::success;
-use super::request::{Ending, Fate, IfAlive, Step, Subject};
+use super::request::{Ending, Fate, IfAlive, Running, Step, Subject};
 use super::{Asked, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
@@ -23,12 +23,14 @@ use crate::{Obstacle, Outcome, Spelling};
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
         // What is in doubt when an account leaves the fleet is settled as after any erasure.
+        let is_in_doubt = match self.asked.as_ref()? {
+            Asked::Open { .. } => self.is_in_doubt(),
+            Asked::Finish { .. } => (self.running.as_ref().and_then(Running::try_in_doubt))
+                .is_some_and(|it| it.unsettled > 1 || it.had_memos_at.is_some()),
+            Asked::Recall => false,
+        };
         let answer = match answer {
-            Answer::Invalid(Objection::Moved)
-                if self.is_in_doubt() && matches!(self.asked, Some(Asked::Open { .. })) =>
-            {
-                Answer::NoAccount
-            }
+            Answer::Invalid(Objection::Moved) if is_in_doubt => Answer::NoAccount,
             answer => answer,
         };
         match (self.asked.take()?, answer) {
@@ -186,6 +188,12 @@ impl State {
                 )
             }
             (Purpose::Write, Answer::Ticket(ticket)) => self.hold(*ticket, None, turn),
+            (Purpose::Status, Answer::Active { .. } | Answer::NoAccount)
+                if running.operation.goal == Goal::Delete =>
+            {
+                running.purpose = Purpose::Write;
+                None
+            }
             (Purpose::Status, Answer::Active { guesses_left }) => {
                 self.settle(Outcome::Active { guesses_left })
             }
@@ -290,8 +298,8 @@ impl State {
             }
             // The box has seen that this reset is not done, and that the record in force holds another key. Every copy
             // names its version, and has the same mismatch, or an earlier one, which nothing can replace any more.
-            // Likewise for an enrollment, and the record that is parked.
-            (Deed::Reset(_), Answer::Invalid(flaw @ Objection::OtherKey))
+            // Likewise if the account has left, and for an enrollment and the record that is parked.
+            (Deed::Reset(_), Answer::Invalid(flaw @ (Objection::OtherKey | Objection::Moved)))
             | (Deed::Enroll(_), Answer::Invalid(flaw @ Objection::Parked)) => {
                 self.ticket = None;
                 self.settle(Outcome::Invalid {

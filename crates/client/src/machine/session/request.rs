@@ -192,7 +192,14 @@ impl State {
             Ok(operation) => operation,
             Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
         };
-        let (purpose, attempt) = (operation.purpose(), self.memory.take_up(&operation.intent));
+        let attempt = self.memory.take_up(&operation.intent);
+        let purpose = match operation.goal {
+            // A status is invalid if the key may be in a predecessor that the file leaves out.
+            Goal::Delete if attempt.is_none() && self.fleet.file().predecessor.is_none() => {
+                Purpose::Status
+            }
+            _ => operation.purpose(),
+        };
         let subject = match &attempt {
             _ if operation.goal == Goal::Resume => Some(Subject::Bookmark),
             Some(_) => (purpose == Purpose::Exchange).then_some(Subject::Own(IfAlive::GoOn)),
