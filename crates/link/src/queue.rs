@@ -7,7 +7,8 @@
 //!
 //! 1. The latest sign-in. A fixed set of passes grows old, however large it is.
 //! 2. The fewest calls. A flood that is not far larger than its set has to use each pass many times.
-//! 3. Each number of calls in turn, for people on their last guesses.
+//! 3. Each number of calls in turn, for people on their last guesses. Within each, each sign-in date in turn, for those
+//!    who signed in before the flood did.
 //!
 //! Among equals the oldest call is first. But a rank that has lately refused a call is *overloaded*: it serves the
 //! newest first, and refuses early (adaptive LIFO, with a controlled delay). Those whom it serves then hardly wait, and
@@ -47,6 +48,9 @@ const OVERLOAD_KEPT: Duration = Duration::from_millis(200);
 const ORDERS: usize = 3;
 const IN_TURN: usize = 2;
 
+/// In one order, lowest first.
+type Place = (u64, u64);
+
 pub struct Queue<T> {
     lines: [Line<T>; Rank::COUNT],
     short_wait: Duration,
@@ -59,11 +63,12 @@ struct Line<T> {
     /// By number, which is oldest first, each with the time at which it came.
     calls: BTreeMap<u64, (Duration, Freshness, T)>,
     /// Each call's place and number.
-    orders: [BTreeSet<(u64, u64)>; ORDERS],
+    orders: [BTreeSet<(Place, u64)>; ORDERS],
     arrivals: u64,
     turn: usize,
-    /// Where each order goes on. Only the last one moves.
-    resume_at: [u64; ORDERS],
+    /// Where the last order goes on: the number of calls, and for each such number the date.
+    next_calls: u64,
+    next_dates: BTreeMap<u64, u64>,
     overloaded_until: Duration,
 }
 
@@ -75,7 +80,8 @@ impl<T> Queue<T> {
             orders: Default::default(),
             arrivals: 0,
             turn: 0,
-            resume_at: [0; _],
+            next_calls: 0,
+            next_dates: BTreeMap::new(),
             overloaded_until: Duration::ZERO,
         };
         Self {
@@ -159,13 +165,17 @@ impl<T> Queue<T> {
 impl<T> Line<T> {
     fn pop(&mut self, now: Duration) -> Option<T> {
         let order = &self.orders[self.turn];
-        let further_on = order.range((self.resume_at[self.turn], 0)..).next();
-        let &(place, mut number) = further_on.or(order.first())?;
+        let from = |place: Place| order.range((place, 0)..).next().copied();
+        let (mut place, mut number) = *order.first()?;
+        if self.turn == IN_TURN {
+            let (calls, _) = from((self.next_calls, 0)).map_or(place, |it| it.0);
+            let date = self.next_dates.entry(calls).or_default();
+            let further_on = from((calls, *date)).filter(|((it, _), _)| *it == calls);
+            (place, number) = further_on.or_else(|| from((calls, 0)))?;
+            (self.next_calls, *date) = (calls + 1, place.1.wrapping_add(1));
+        }
         if now < self.overloaded_until {
             number = order.range(..=(place, u64::MAX)).next_back()?.1;
-        }
-        if self.turn == IN_TURN {
-            self.resume_at[IN_TURN] = place + 1;
         }
         self.turn = (self.turn + 1) % ORDERS;
         self.remove(number)
@@ -180,7 +190,6 @@ impl<T> Line<T> {
     }
 }
 
-/// In each order, lowest first.
-fn places(Freshness { date, calls }: Freshness) -> [u64; ORDERS] {
-    [!date, calls.into(), calls.into()]
+fn places(Freshness { date, calls }: Freshness) -> [Place; ORDERS] {
+    [(!date, 0), (calls.into(), 0), (calls.into(), date)]
 }

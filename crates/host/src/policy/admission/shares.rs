@@ -267,6 +267,28 @@ mod tests {
         assert_served_in_own_rank((1000, 2), (2000, 3));
     }
 
+    /// How many of so many first opens a second are served, beside 30,000 calls of a set that spends its first six each.
+    fn served_in_a_burst(people: usize, signed_in: u64) -> usize {
+        let [served, ..] = offer::<7>(std::array::from_fn(|nth| match nth {
+            0 => (calls(Opening, signed_in, 1), people),
+            _ => (calls(Opening, 2000, nth as u8), 5000),
+        }));
+        served
+    }
+
+    /// See `journal/bugs/fresh-token-flood.md`.
+    #[test]
+    fn a_burst_from_each_of_many_tokens_leaves_turns_for_older_sign_ins() {
+        assert_eq!(served_in_a_burst(50, 1000), 50);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_burst_from_each_of_many_tokens_starves_no_older_sign_in() {
+        assert_eq!(served_in_a_burst(600, 2001), 600);
+        assert_eq!(served_in_a_burst(600, 1000), 600, "known issue");
+    }
+
     #[test]
     fn a_thief_who_lies_about_his_passes_does_not_starve_a_gateway_in_any_rank() {
         for &rank in Rank::VARIANTS {
