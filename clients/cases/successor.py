@@ -306,3 +306,18 @@ def a_prepared_app_that_knows_no_successor_hears_that_the_account_has_moved(stag
         stage.expect("ok", "prepare")
         same(tablet(stage).app(stage.fleet, stage.other).ask("move", PASSWORD), "active 10")
         stage.expect("invalid", *request)
+
+
+@case
+def a_successors_spent_budget_for_writes_holds_up_only_enrollments(stage: Stage) -> None:
+    stage.fleet = new_fleet(stage)
+    name_the_predecessor(stage)
+    stage.fleet.order("write-budget", "--writes", "0")
+    new_phone(stage)
+    stage.expect("unknown allowance_spent", "enroll", PASSWORD, stage.key)
+    new_phone(stage)
+    stage.expect("refused allowance_spent", "enroll", PASSWORD, stage.key)
+    stage.expect("no_account", "status")
+    stage.expect("no_account", "move", PASSWORD)
+    stage.expect("locked", "delete")
+    stage.expect("locked", "status")

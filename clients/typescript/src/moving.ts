@@ -99,8 +99,12 @@ export class Moving {
       if (!goesOn) return outcome;
     }
     for (let looks = 0; looks < MOST_LOOKS; looks++) {
-      const place = await this.#locate(signal);
-      if (this.session === this.next) return here();
+      const place = await this.#locateOnAnyBudget(signal);
+      if (this.session === this.next) {
+        const outcome = await here();
+        // That fleet cannot know that the old one has no record either.
+        return place.is === "between" && outcome.result === "invalid" ? { result: "no_account" } : outcome;
+      }
       const outcome = await this.#callTheOld(here, place.is !== "nowhere" || place.version > 0, signal);
       if (!(place.is === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
     }
@@ -163,7 +167,7 @@ export class Moving {
   /** The old fleet comes first, since only what has not left can be locked there. */
   async #deleteInBoth(here: Here, signal?: AbortSignal): Promise<Outcome> {
     this.next.checkScope("delete");
-    const { is } = await this.#locate(signal).catch(async (stop: unknown) => {
+    const { is } = await this.#locateOnAnyBudget(signal).catch(async (stop: unknown) => {
       if (toFailure(stop).result !== "invalid" || !(await this.#isStranded(signal).catch(() => false)))
         throw stop;
       return this.#settleIn({ is: "between" });
@@ -223,7 +227,7 @@ export class Moving {
   }
 
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
-    const place = await this.#locate(signal);
+    const place = await this.#locateOnAnyBudget(signal);
     if (place.is === "old") {
       this.#checkTheCredentialsOfAMove("stored_key");
       // Only the old fleet knows whether a token with no scope may leave. No account has this version.
@@ -329,6 +333,15 @@ export class Moving {
     } finally {
       for (const call of [atOld, atNew]) call.end("cancelled");
     }
+  }
+
+  /** A count with no record draws on the new fleet's budgets as it arrives. Only an enrollment needs to wait for that. */
+  #locateOnAnyBudget(signal?: AbortSignal): Promise<Place> {
+    return this.#locate(signal).catch((stop: unknown) => {
+      const failure = toFailure(stop);
+      if (failure.result !== "refused" || failure.obstacle !== "allowance_spent") throw stop;
+      return this.#settleIn({ is: "between" });
+    });
   }
 
   async #arrive(voucher: Uint8Array, signal?: AbortSignal): Promise<Place> {

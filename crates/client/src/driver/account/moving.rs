@@ -117,7 +117,7 @@ impl Account {
     }
 
     async fn move_record(&mut self, password: Password) -> Result<(), Outcome> {
-        let Place::Old(version) = self.locate().await? else {
+        let Place::Old(version) = self.locate_on_any_budget().await? else {
             return Ok(());
         };
         self.check_the_credentials_of_a_move(Stake::StoredKey)?;
@@ -272,9 +272,13 @@ impl Account {
             }
         }
         for _ in 0..MOST_LOOKS {
-            let place = self.locate().await?;
+            let place = self.locate_on_any_budget().await?;
             if place.side() == Side::New {
-                return Ok(self.call_here(request).await);
+                return Ok(match self.call_here(request).await {
+                    // That fleet cannot know that the old one has no record either.
+                    Outcome::Invalid { .. } if place == Place::Between => Outcome::NoAccount,
+                    outcome => outcome,
+                });
             }
             let was_used = place != Place::Nowhere(0);
             match (place, self.call_the_old(request.clone(), was_used).await) {
@@ -340,7 +344,7 @@ impl Account {
     /// The old fleet comes first, since only what has not left can be locked there.
     async fn delete_in_both(&mut self) -> Result<Outcome, Outcome> {
         self.side(Side::New).check_scope(Scope::may_delete)?;
-        let place = match self.locate().await {
+        let place = match self.locate_on_any_budget().await {
             Err(Outcome::Invalid { .. }) if self.is_stranded().await => {
                 self.settle_in(Place::Between)
             }
@@ -448,6 +452,16 @@ impl Account {
             },
         };
         Ok(self.settle_in(place))
+    }
+
+    /// A count with no record draws on the new fleet's budgets as it arrives. Only an enrollment needs to wait for that.
+    async fn locate_on_any_budget(&mut self) -> Result<Place, Outcome> {
+        match self.locate().await {
+            Err(Outcome::Refused {
+                reason: Obstacle::AllowanceSpent,
+            }) => Ok(self.settle_in(Place::Between)),
+            place => place,
+        }
     }
 
     /// What the old fleet says and what the new one does, unless the account has arrived. That needs no old fleet.
