@@ -1,11 +1,12 @@
 """Cases for what an account remembers of its calls in doubt, with a damaged receipt or with two fleets."""
 
 import tempfile
+import threading
 
 from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, hold_back, lose, same
 from stage import PASSWORD, PATIENCE_S
 
-BAD_PASS = 5
+NO_MAJORITY, BAD_PASS = 1, 5
 
 ALL = []
 NATIVE = []
@@ -171,6 +172,16 @@ def one_site_cannot_deny_a_call_that_looks_for_its_fleet(stage):
     two.old.is_down = two.new.is_down = True
     two.old.hint = BAD_PASS
     stage.expect("refused bad_pass", "status")
+
+
+@ALL.append
+def a_call_that_looks_for_its_fleet_tells_of_a_majority_that_is_lost_later(stage):
+    two = TwoFleets(stage)
+    two.new_phone(2 * SHORT_MS)
+    two.old.is_down = two.new.is_down = two.old.all_sites_hint = True
+    threading.Timer(2, setattr, (two.old, "hint", NO_MAJORITY)).start()
+    same(two.result("status"), "refused")
+    assert "no_majority" in stage.phone.ask("told").split()
 
 
 @NATIVE.append

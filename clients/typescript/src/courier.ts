@@ -31,6 +31,11 @@ const LEAST_COMMIT_MS = 190;
 const PROBE = { everyMs: 1000, forMs: 15_000 };
 /** After so much silence the gateways are probed in turn. It outlasts an election, and leaves time for some twenty. */
 const SEARCH = { afterMs: 3000, everyMs: 250 };
+/**
+ * A site with no power shows only by silence. So a call with no answer by then probes every other site, which on a poor
+ * link is the last moment to learn of a lost majority within two seconds.
+ */
+const CANVASS_AFTER_MS = 800;
 const MOST_AT_ONCE = 3;
 const AFTER_OVERLOAD_MS = { first: 100, longest: 1600 };
 /** The app hears at once if a gateway asks for a wait this long. */
@@ -60,6 +65,9 @@ type Post = {
   result: Promise<[Post, Answer | Obstacle | number]>;
 };
 
+/** Probes a gateway for a call, and says whether it would serve that. */
+type Ask = (gateway: string, signal: AbortSignal) => Promise<boolean>;
+
 /** `found` gives the first gateway that would serve the call. */
 type Search = { found: Promise<string>; hasBegun: boolean; end(): void };
 
@@ -86,14 +94,22 @@ export class Courier {
     call: Call,
     leaving = () => {},
   ): Promise<Answer> {
-    if (this.#tour.length === 0) this.#tour = await this.#planTour(credentials, call);
+    const witnesses = new Witnesses(this.fleet.sites);
+    const ask: Ask = async (gateway, signal) => {
+      const hint = await this.#probe(gateway, credentials, signal);
+      if (hint === "no_majority" && !signal.aborted) {
+        witnesses.hasNoMajority(gateway);
+        call.setWordOfMost(witnesses.wordOfMost);
+      }
+      return hint === "working";
+    };
+    if (this.#tour.length === 0) this.#tour = await this.#planTour(ask, call);
     call.signal.throwIfAborted();
     leaving();
     const [id, { onlyBox }] = [takingWaits(sealed.id), this.settings];
     let packet = pack(credentials, id, sealed.bytes, onlyBox);
     const posts = new Set<Post>();
     const said = new Map<string, Obstacle>();
-    const witnesses = new Witnesses(this.fleet.sites);
     let [stalls, overloads] = [0, 0];
     /** While a retry waits for its turn, this is when it comes. */
     let dueAt: number | undefined = this.platform.now();
@@ -102,6 +118,14 @@ export class Courier {
     const mayLeaveEarly = isFinish(sealed) && this.#tour.length > 1;
     let acknowledgedBy = mayLeaveEarly ? this.platform.now() + this.#hedgeMs : Infinity;
     let search = this.#search(credentials);
+    const canvass = new AbortController();
+    const cancelCanvass = this.platform.after(CANVASS_AFTER_MS, () => {
+      const asked = [...said.keys(), ...[...posts].map((post) => post.gateway)];
+      for (const site of witnesses.hasMetOverload ? [] : this.fleet.sites) {
+        const gateway = this.#tour.find((it) => site.includes(it));
+        if (gateway && !site.some((it) => asked.includes(it))) ask(gateway, canvass.signal).catch(() => {});
+      }
+    });
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
@@ -170,6 +194,8 @@ export class Courier {
       }
     } finally {
       search.end();
+      cancelCanvass();
+      canvass.abort();
       for (const post of posts) post.stop.abort();
     }
   }
@@ -353,29 +379,37 @@ export class Courier {
     return reply;
   }
 
-  /** Sends a probe, which no box sees. */
   async #serves(gateway: string, credentials: Credentials, signal: AbortSignal): Promise<boolean> {
+    return (await this.#probe(gateway, credentials, signal)) === "working";
+  }
+
+  /** No box sees a probe. */
+  async #probe(
+    gateway: string,
+    credentials: Credentials,
+    signal: AbortSignal,
+  ): Promise<ReturnType<typeof unpackReply>> {
     const id = randomBytes(8);
     const probe = pack(credentials, id, new Uint8Array(), this.settings.onlyBox);
-    return unpackReply(id, await this.#post(gateway, probe, signal)) === "working";
+    return unpackReply(id, await this.#post(gateway, probe, signal));
   }
 
   /** The nearest site first, and then a gateway of each site in turn. */
-  async #planTour(credentials: Credentials, call: Call): Promise<string[]> {
+  async #planTour(ask: Ask, call: Call): Promise<string[]> {
     const { site } = this.settings;
     const sites = this.fleet.sites.map((gateways) =>
       rotated(gateways, Math.floor(Math.random() * gateways.length)),
     );
     const named = site === undefined && this.fleet.nearest ? [this.fleet.nearest] : [];
-    const first = site ?? (named.length > 0 ? 0 : await this.#quickestSite(sites, credentials, call));
+    const first = site ?? (named.length > 0 ? 0 : await this.#quickestSite(sites, ask, call));
     const turns = rotated(sites, first).flatMap((gateways) => gateways.map((url, turn) => ({ url, turn })));
     return [...new Set([...named, ...turns.sort((a, b) => a.turn - b.turn).map(({ url }) => url)])];
   }
 
-  async #quickestSite(sites: string[][], credentials: Credentials, call: Call): Promise<number> {
+  async #quickestSite(sites: string[][], ask: Ask, call: Call): Promise<number> {
     const stop = new AbortController();
     const asked = sites.map(async ([gateway], site) => {
-      if (gateway && (await this.#serves(gateway, credentials, stop.signal))) return site;
+      if (gateway && (await ask(gateway, stop.signal))) return site;
       throw new Error("this site does not serve");
     });
     const quickest = Promise.any(asked).catch(() => undefined);

@@ -29,6 +29,10 @@ export class Witnesses {
     this.#withoutMajority.delete(this.#siteOf(gateway));
   }
 
+  get hasMetOverload(): boolean {
+    return this.#overloaded.size > 0;
+  }
+
   /** One site may lie, however often it speaks. A long wait needs the word of a second. */
   get longestWaitMs(): number {
     return this.#overloaded.size === 1 && this.#sites.length > 1 ? ONE_SITES_WAIT_MS : Infinity;

@@ -383,3 +383,14 @@ test("one site cannot have a call denied while the others are silent", async () 
     assert.equal((await fleet.run(fleet.account().status())).result, "refused");
   }
 });
+
+test("two sites with no power do not delay the news of a lost majority on a slow link", async () => {
+  for (const site of [0, 1, 2, 3, 4, undefined]) {
+    const [fleet, told] = [new FakeFleet([]), new Map()];
+    // A new connection and a post take three round trips.
+    const lost = after(fleet, 3 * 380, () => HINT.noMajority);
+    fleet.scripts = [...always("silence", 2), lost, lost, lost];
+    await recover(fleet, { site, onObstacle: (obstacle) => told.set(obstacle, fleet.now) });
+    assert.ok(told.get("no_majority") <= 2000, `from ${site}: ${[...told].join()}`);
+  }
+});

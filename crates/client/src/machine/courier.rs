@@ -72,6 +72,10 @@ impl Call {
         self.told_to_wait.is_some()
     }
 
+    pub fn has_met_overload(&self) -> bool {
+        !self.overloaded.is_empty()
+    }
+
     pub fn must_wait_long(&self) -> bool {
         self.told_to_wait >= Some(WAIT_WORTH_TELLING)
     }

@@ -12,8 +12,8 @@ use hushvault_protocol::pace::QuickSites;
 use super::courier::{Call, Heard};
 use super::search::Search;
 use super::timing::{
-    EARLIEST_HEDGE, FAR, HEAD_START, LOSSY, UNMEASURED, clearly_under, doubled, https_stall,
-    patience,
+    CANVASS_AFTER, EARLIEST_HEDGE, FAR, HEAD_START, LOSSY, UNMEASURED, clearly_under, doubled,
+    https_stall, patience,
 };
 use super::tour::{Setback, Tour};
 use super::{ConnectionId, Effect, Failure, GatewayId, Turn, earliest};
@@ -38,8 +38,8 @@ pub struct Https {
     next_id: u32,
     /// When the datagrams set out, for as long as they may yet make a handshake needless.
     race: Option<Duration>,
-    /// An app's own HTTP stack hides them.
-    sees_acknowledgements: bool,
+    /// An app's own HTTP stack hides connections and acknowledgements.
+    is_blind: bool,
     pub is_preparing: bool,
     visit: Visit,
     search: Search,
@@ -92,7 +92,7 @@ impl Https {
             connections: Vec::new(),
             next_id: 0,
             race: None,
-            sees_acknowledgements: false,
+            is_blind: false,
             is_preparing: false,
             visit: Visit::default(),
             search: Search::default(),
@@ -130,7 +130,7 @@ impl Https {
         earliest([
             self.post_at(),
             self.connect_at(),
-            self.look_around_at(),
+            self.look_around_at(call),
             Some(self.leave_at(call)),
             self.search.wake_at(),
         ])
@@ -145,8 +145,8 @@ impl Https {
             self.search
                 .probe_next(&self.tour, ConnectionId(self.next_id), turn);
         }
-        if turn.is_past(self.look_around_at()) {
-            (self.must_locate, self.has_looked_around) = (true, true);
+        if turn.is_past(self.look_around_at(call)) {
+            (self.must_locate, self.has_looked_around) = (!self.is_blind, true);
             (self.tour.other_sites().into_iter()).for_each(|it| self.connect(it, turn));
         }
         while turn.is_past(self.post_at()) {
@@ -180,7 +180,7 @@ impl Https {
             connection.gateway,
             turn.now.saturating_sub(connection.since),
         );
-        self.sees_acknowledgements = timed;
+        self.is_blind = !timed;
         if timed {
             self.tour.measured(gateway, took);
         }
@@ -408,7 +408,11 @@ impl Https {
 
     /// A site with no power refuses nothing, so it shows only by taking no connection. On a link that is known, a
     /// second connection gets its time too.
-    fn look_around_at(&self) -> Option<Duration> {
+    fn look_around_at(&self, call: &Call) -> Option<Duration> {
+        if self.is_blind {
+            let is_due = !self.has_looked_around && !call.has_met_overload();
+            return is_due.then_some(call.sent_at + CANVASS_AFTER);
+        }
         let is_due = !(self.has_looked_around || self.must_locate || self.race.is_some())
             && self.visit.connects > 0
             && self.visit.posts == 0
@@ -419,7 +423,7 @@ impl Https {
 
     /// On a long link there is no time to ask sites one by one whether they have a majority.
     fn asks_every_site(&self) -> bool {
-        self.has_met_a_dead_site && self.is_far()
+        self.has_met_a_dead_site && self.is_far() || self.has_looked_around && self.is_blind
     }
 
     fn may_post(&self) -> bool {
@@ -519,7 +523,7 @@ impl Https {
         );
         let posting = *connection;
         // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
-        let may_leave_early = self.sees_acknowledgements
+        let may_leave_early = !self.is_blind
             && !self.visit.probing
             && self.tour.stalls() == 0
             && self.tour.elsewhere().next().is_some();

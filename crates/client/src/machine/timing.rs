@@ -38,6 +38,9 @@ pub const FAR: Duration = ms(150);
 /// time for some twenty gateways.
 pub const SEARCH_AFTER: Duration = ms(3000);
 pub const SEARCH_SPACING: Duration = ms(250);
+/// An app's own stack hides that a site takes no connection. So a call with no answer by then probes every other site,
+/// which on a poor link is the last moment to learn of a lost majority within two seconds.
+pub const CANVASS_AFTER: Duration = ms(800);
 
 /// When the app hears why it is still waiting.
 pub const TELL_AFTER: Duration = ms(1500);

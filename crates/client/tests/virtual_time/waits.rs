@@ -551,19 +551,22 @@ fn a_lost_majority_is_told_within_two_seconds_on_a_slow_link() {
 
 /// See `journal/bugs/slow-news-of-dead-sites.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_app_with_its_own_stack_hears_of_a_lost_majority_within_two_seconds() {
-    let [.., (slowest, _)] = steady();
-    let mut world = World::new(1, slowest, https_only());
-    world.has_own_stack = true;
-    world.mood = Box::new(|gateway, _| match (gateway.site + 5 - HOME) % 5 {
-        0 | 1 => Mood::Off,
-        _ => Mood::Says(Hint::NoMajority),
-    });
-    let _ = world.recover(PASSWORD);
-    let mut heard = world.seen.obstacles.iter();
-    assert!(
-        heard.any(|it| it.1 == Obstacle::NoMajority && it.0 <= ms(2000)),
-        "known issue"
-    );
+    for (seed, first_off) in (0..20).zip((0..5).cycle()) {
+        let [.., (slowest, _)] = steady();
+        let mut world = World::new(seed / 5, slowest, https_only());
+        world.has_own_stack = true;
+        world.mood = Box::new(move |gateway, _| match (gateway.site + 5 - first_off) % 5 {
+            0 | 1 => Mood::Off,
+            _ => Mood::Says(Hint::NoMajority),
+        });
+        let _ = world.recover(PASSWORD);
+        let heard = &world.seen.obstacles;
+        assert!(
+            heard
+                .iter()
+                .any(|it| it.1 == Obstacle::NoMajority && it.0 <= ms(2000)),
+            "seed {seed}: {heard:?}"
+        );
+    }
 }

@@ -125,6 +125,8 @@ enum Happening {
     Fails(Way),
     TurnedAway(ConnectionId),
     Connected(ConnectionId, GatewayId),
+    /// It connects only when it is first used.
+    StackIsReady(ConnectionId),
 }
 
 #[derive(Default)]
@@ -446,6 +448,10 @@ impl World {
             } => {
                 self.seen.connections += 1;
                 self.connections.push((connection, gateway, false));
+                if self.has_own_stack {
+                    self.after(Duration::ZERO, Happening::StackIsReady(connection));
+                    return None;
+                }
                 let takes = self.by_tcp(gateway, true, false) + self.by_tcp(gateway, true, true);
                 self.after(
                     takes + (self.mood)(gateway, self.now).lateness() + self.dawdling(gateway),
@@ -468,6 +474,9 @@ impl World {
                     takes += self.by_tcp(gateway, false, true);
                     self.after(takes, Happening::TurnedAway(connection));
                     return None;
+                }
+                if !was_warm && self.has_own_stack {
+                    takes += self.by_tcp(gateway, true, false) + self.by_tcp(gateway, true, true);
                 }
                 if !was_warm {
                     self.seen.handshakes += 1;
@@ -550,7 +559,11 @@ impl World {
             Happening::Connected(_, gateway) if (self.mood)(gateway, self.now) == Mood::Off => {}
             Happening::Connected(connection, _) => self.tell(Event::Connected {
                 connection,
-                timed: !self.has_own_stack,
+                timed: true,
+            }),
+            Happening::StackIsReady(connection) => self.tell(Event::Connected {
+                connection,
+                timed: false,
             }),
         }
     }

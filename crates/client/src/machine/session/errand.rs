@@ -25,6 +25,7 @@ pub struct Errand {
     question: Question,
     open_at: Option<Duration>,
     tell_at: Option<Duration>,
+    told: Option<Obstacle>,
     deadline: Duration,
     has_sent_a_write: bool,
     is_rejected: bool,
@@ -39,6 +40,7 @@ impl Errand {
             question,
             open_at: Some(now),
             tell_at: Some(now + TELL_SILENCE_AFTER),
+            told: None,
             deadline: now.saturating_add(state.options.deadline),
             has_sent_a_write: false,
             is_rejected: false,
@@ -95,8 +97,10 @@ impl Errand {
         if self.open_at.take_if(|at| *at <= now).is_some() {
             self.open(state, turn);
         }
-        if self.tell_at.take_if(|at| *at <= now).is_some() {
-            turn.emit(Effect::Obstacle(state.courier.obstacle()));
+        self.tell_at.take_if(|at| *at <= now);
+        let obstacle = state.courier.obstacle();
+        if self.tell_at.is_none() && self.told < Some(obstacle) {
+            turn.emit(Effect::Obstacle(*self.told.insert(obstacle)));
         }
         state.courier.advance(turn);
         None
