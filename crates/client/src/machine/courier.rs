@@ -82,7 +82,7 @@ impl Call {
 
     /// If gateways may ignore this call for lack of room, the wait that their silence stands for.
     pub fn wait_in_silence(&self) -> Option<Duration> {
-        (!self.is_finish()).then_some(self.told_to_wait?.max(LONG_WAIT))
+        (self.told_to_wait).filter(|wait| *wait >= LONG_WAIT && !self.is_finish())
     }
 
     /// Gateways acknowledge these at once.

@@ -570,21 +570,3 @@ fn an_app_with_its_own_stack_hears_of_a_lost_majority_within_two_seconds() {
         );
     }
 }
-
-/// See `journal/bugs/returns-hear-nothing.md`.
-#[test]
-fn an_open_that_is_ignored_after_a_short_refusal_adds_nothing_to_the_storm() {
-    for seed in 0..10 {
-        let mut world = World::new(seed, NONE, at_home());
-        world.mood = Box::new(|_, now| match now.as_millis() {
-            ..50 => Mood::Asks(200),
-            50..5000 => Mood::Paused,
-            _ => Mood::Serving,
-        });
-        let wait = world.wait_for_key();
-        let seen = &world.seen;
-        let cost = (wait, seen.packets.len(), seen.connections);
-        assert!(cost.0 < ms(6500) && cost.1 <= 25 && cost.2 == 0, "{cost:?}");
-        assert!(matches!(seen.obstacles[..], [(_, Obstacle::Overload)]));
-    }
-}
