@@ -71,7 +71,8 @@ export class Account {
     const [[forOwn, forOld], old] = [checkedEach(credentials, fleet, name), fleet.predecessor];
     const ownerIn = ({ id }: Fleet) => ({ fleet: id, account: name });
     const place = settings.keepReceiptsIn;
-    const store = typeof place === "string" ? platform.folder?.(place) : place && storeIn(place);
+    const store =
+      typeof place === "string" ? platform.folder?.(place) : place && storeIn(place, platform.spareStorage);
     const places = new Places((old ? [fleet, old] : [fleet]).map(ownerIn), store, settings.onReceipt);
     const sessionWith = (it: Fleet, platform: Platform, credentials: Credentials) => {
       const site = it.sites[settings.site ?? 0] && settings.site;

@@ -49,14 +49,17 @@ export type MemoStore = {
 /** No account can read this. */
 export const DAMAGED = "damaged";
 const MEMO = "hushvault memo ";
-const [PREFIX, NOTED] = ["hushvault receipt ", "hushvault noted "];
+const [PREFIX, NOTED, FLOOR] = ["hushvault receipt ", "hushvault noted ", "hushvault floor "];
 /** A note's start and a floor, in place of the start of an item's value. */
 const TOLD = /^-([0-9a-f]{8})([0-9a-f]{4})/;
 
 export const hash = (...parts: (string | Uint8Array)[]): string => bytesToHex(sha256(join(...parts)));
 
-/** A receipt is an item's key, and its hash the value. Release 0.2.0 left the value empty. */
-export const storeIn = (storage: Storage): Store => ({
+/**
+ * A receipt is an item's key, and its hash the value. Release 0.2.0 left the value empty, so there a floor may find no
+ * room, and goes to the `spare` storage.
+ */
+export const storeIn = (storage: Storage, spare?: () => Storage | undefined): Store => ({
   list() {
     const keys = Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "");
     const under = (prefix: string) => keys.filter((it) => it.startsWith(prefix));
@@ -66,7 +69,11 @@ export const storeIn = (storage: Storage): Store => ({
       const [start = "", by, floor] = TOLD.exec(value) ?? [];
       const isWhole =
         hasReceiptsShape(text) && [start, start + hash(text).slice(start.length)].includes(value);
-      const told = (note: string) => (by && note.startsWith(by) ? parseInt(floor!, 16) : undefined);
+      const told = (note: string) => {
+        let digits = by && note.startsWith(by) ? floor : undefined;
+        succeeds(() => (digits ??= spare?.()?.getItem(FLOOR + note) ?? undefined));
+        return digits ? parseInt(digits, 16) : undefined;
+      };
       return { key, text, isDamaged: !isWhole, told };
     });
   },
@@ -79,9 +86,16 @@ export const storeIn = (storage: Storage): Store => ({
       storage.getItem(key),
       `-${note.slice(0, 8)}${floor.toString(16).padStart(4, "0")}`,
     ];
-    if (value !== null) storage.setItem(key, start + value.slice(start.length));
+    try {
+      if (value !== null) storage.setItem(key, start + value.slice(start.length));
+    } catch (error) {
+      const other = spare?.();
+      if (!other) throw error;
+      other.setItem(FLOOR + note, floor.toString(16));
+    }
     return key;
   },
+  untell: (note) => void succeeds(() => spare?.()?.removeItem(FLOOR + note)),
   remove: (key) => storage.removeItem(key),
   memos: {
     listed: [],

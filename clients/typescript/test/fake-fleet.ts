@@ -125,6 +125,7 @@ export class FakeFleet {
   /** The next, before the share of an exchange hides it. */
   quickSites = 0;
   now = 0;
+  sessionStorage?: Storage;
   #timers = new Set<{ at: number; then: () => void }>();
 
   /** Each script is a gateway, and its number is the `site` of what it hears. */
@@ -196,6 +197,7 @@ export class FakeFleet {
 
   readonly #platform: Platform = {
     multiplexes: true,
+    spareStorage: () => this.sessionStorage,
     now: () => this.now,
     after: (ms, then) => {
       const timer = { at: this.now + ms, then };

@@ -482,3 +482,22 @@ test("a write that comes during another call does not get an earlier write's res
     assert.equal(await phone.ask(resume), "unknown own_change");
   }
 });
+
+test("a receipt of 0.2.0 in a full storage refuses one try, and none after a reload", async () => {
+  const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
+  phone.fleet.sessionStorage = newStorage();
+  for (const how of ["lose", "hold"] as const) {
+    phone.restart({ keepReceiptsIn });
+    await phone.doubt(reset(NEW), how, isFinish);
+  }
+  keepReceiptsIn.setItem(keepReceiptsIn.key(0)!, "");
+  fill(keepReceiptsIn);
+  const afterAReload = async () => {
+    phone.restart({ keepReceiptsIn });
+    return (await phone.ask(recover(NEW)).finally(() => phone.account.acknowledge())).split(" ")[0];
+  };
+  assert.deepEqual([await afterAReload(), await afterAReload()], ["refused", "key"]);
+  phone.vault.serve(phone.held[0]!);
+  assert.deepEqual([await afterAReload(), await afterAReload()], ["refused", "key"]);
+  assert.equal(phone.fleet.sessionStorage.length, 0);
+});

@@ -52,6 +52,7 @@ export function platformFor(_gatewayRoots?: string): Platform {
   return {
     ...clock,
     multiplexes: true,
+    spareStorage: () => sessionStorage,
     ...stretching,
     sealOpen: sealInWorker,
     fetch: (url, request) => fetch(url, request),

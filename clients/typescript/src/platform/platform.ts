@@ -22,6 +22,8 @@ export type Platform = {
   sealOpen?(fleet: Pick<Fleet, "id" | "key">, open: Open): Promise<SealedCall>;
   /** A browser has no folders. */
   folder?(path: string): Store;
+  /** A storage with a quota of its own, which outlasts a reload. It may throw. */
+  spareStorage?: () => Storage | undefined;
   /** In milliseconds. */
   now(): number;
   /** Gives a function that cancels the timer. */
