@@ -4,7 +4,8 @@ import tempfile
 import threading
 
 from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, hold_back, lose, same
-from stage import PASSWORD, PATIENCE_S
+from stage import PASSWORD, PATIENCE_S, wait_until
+from two_fleets import Name
 
 NO_MAJORITY, BAD_PASS = 1, 5
 
@@ -202,3 +203,27 @@ def a_restarted_app_finds_its_write_in_doubt_in_the_old_fleet(stage):
     two.lose_the_answer("replace_key", PASSWORD, NEW_KEY)
     two.new_phone(stored="unsaved")
     stage.expect("changed", "resume", stage.phone.ask("unsettled"))
+
+
+@NATIVE.append
+def a_write_that_is_cancelled_after_it_has_followed_a_move_keeps_its_receipt(stage):
+    for resumes in (True, False):
+        stage.name += "+"
+        two = TwoFleets(stage)
+        two.new_phone()
+        stage.expect("ok", "prepare")
+        tablet = Name(stage.name, stage.fleet, stage.other, stage.other).app(stage.other, stage.fleet)
+        same(tablet.ask("move", PASSWORD), "active 10")
+        two.new.holds = lambda call: True
+        stage.expect("ok", "start", "replace_key", PASSWORD, NEW_KEY)
+        wait_until(lambda new=two.new: new.held_calls, "the write reached the new fleet")
+        stage.expect("unknown", "cancel")
+        two.new.holds = lambda call: False
+        two.new.release()
+        stage.expect("ok", "acknowledge")
+        if resumes:
+            receipt = stage.phone.ask("unsettled")
+            two.new_phone()
+            stage.expect("unknown own_change", "resume", receipt)
+        else:
+            stage.expect("changed", "replace_key", PASSWORD, NEW_KEY)

@@ -132,6 +132,8 @@ impl Account {
         self.fetch_a_typo(&request);
         self.fetch_the_bookmark(!matches!(request, AppRequest::Delete))
             .await;
+        // The call goes on from what the other fleet has settled, so no cancel may bring that back beside a write here.
+        self.other().outcome_arrived(true);
         if let (AppRequest::Resume { receipt }, Some(own)) = (&mut request, self.session.receipt())
         {
             *receipt = own;
