@@ -501,3 +501,11 @@ test("a receipt of 0.2.0 in a full storage refuses one try, and none after a rel
   assert.deepEqual([await afterAReload(), await afterAReload()], ["refused", "key"]);
   assert.equal(phone.fleet.sessionStorage.length, 0);
 });
+
+test("a store is listed once for receipts and memos", () => {
+  const [phone, storage, listed] = [new Phone(), newStorage(), [] as number[]];
+  storage.setItem("the app's own", "");
+  storage.key = (at) => (listed.push(at), "the app's own");
+  phone.restart({ keepReceiptsIn: storage });
+  assert.deepEqual(listed, [0]);
+});

@@ -528,6 +528,23 @@ async fn a_receipt_that_cannot_be_removed_refuses_one_try_and_not_all() {
     }
 }
 
+/// See journal/bugs/brief-receipts.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_folder_that_takes_no_change_refuses_one_process_and_not_all() {
+    let (network, folder, file) = unheard_change().await;
+    let text = fs::read(&file).unwrap();
+    let mut results = Vec::new();
+    for _ in 0..2 {
+        let mut account = network.process(folder.path());
+        results.push(account.recover(Password::new(NEXT)).await.name());
+        account.acknowledge();
+        fs::write(&file, &text).unwrap();
+    }
+    assert_eq!(results[0], "refused");
+    assert_eq!(results[1], "key", "known issue");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_process_removes_no_receipt_that_it_has_not_read() {
     let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
