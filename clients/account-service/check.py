@@ -102,6 +102,11 @@ def check_line_ends(command, fleet, name):
     assert delete(command, fleet, "\n".join(names).encode())
     assert [fleet.rust("status", it) for it in (name, *names)] == ["no_account", *["locked"] * 3]
 
+    for known in (f"{name}-known", f"{name}\ufffd"):
+        (fleet.folder / "tables/aliases" / hashlib.sha256(known.encode()).hexdigest()).write_text("an alias")
+        assert delete(command, fleet, f"{known}\x1f0\r\n".encode()), known
+        assert fleet.rust("status", known) == "locked"
+
     # Release 0.2.0 signed such names in.
     alias = fleet.folder / "tables/aliases" / hashlib.sha256(f"\ufeff{name}".encode()).hexdigest()
     alias.write_text("an alias")

@@ -127,13 +127,15 @@ async function startAgain(person) {
 
 /** Unlike `node:readline`, it ends no line at CR, U+2028 or U+2029, which a name may hold. */
 async function* linesOf(stream, { mayBeCutShort = false } = {}) {
+  const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
   let line = "";
-  for await (const chunk of stream.setEncoding("utf8")) {
-    const [end, ...others] = chunk.split("\n");
+  for await (const chunk of stream) {
+    const [end, ...others] = decoder.decode(chunk, { stream: true }).split("\n");
     const lines = [line + end, ...others];
     line = lines.pop();
     yield* lines.filter(Boolean);
   }
+  line += decoder.decode();
   if (line && !mayBeCutShort) yield line;
 }
 
@@ -170,10 +172,11 @@ async function deleteAll() {
   for await (const text of linesOf(process.stdin)) {
     // Lists that were joined have a byte order mark each.
     const line = text.replace(/^\ufeff+|\r$/g, "");
-    if (/[\0\ufffd]/.test(line)) throw new Error("the names are not in UTF-8; save them as that");
+    if (line.includes("\0")) throw new Error("the names are not in UTF-8; save them as that");
     try {
       if (line.includes("\r")) throw new RangeError("it has a lone CR; end the lines with LF or CRLF");
-      if (line !== text && get("aliases", text.split("\x1f")[0])) {
+      const [asWritten] = text.split("\x1f");
+      if (asWritten !== line.split("\x1f")[0] && get("aliases", asWritten)) {
         throw new RangeError("someone has signed in under a name that includes this line's CR or byte order mark");
       }
       if (line && !process.stdout.write(`${await deletion(line)}\n`)) await once(process.stdout, "drain");

@@ -182,7 +182,8 @@ def delete_all() -> bool:
             try:
                 if "\r" in line:
                     raise ValueError("it has a lone CR; end the lines with LF or CRLF")
-                if line != text and get("aliases", text.partition("\x1f")[0]):
+                as_written = text.partition("\x1f")[0]
+                if as_written != line.partition("\x1f")[0] and get("aliases", as_written):
                     raise ValueError("someone has signed in under a name that includes this line's CR or byte order mark")
                 if line:
                     print(deletion(line))
