@@ -156,7 +156,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A typo cost a guess in a change that could never succeed](a-hopeless-change-costs-a-guess.md)
 - [A verdict went to standard output, in place of the key](a-verdict-in-place-of-the-key.md)
 - [A write that found its budget spent ended `unknown`](spent-budget-ends-unknown.md) \*
-- [Phones were slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
+- [Phones were slow to give up on sites with no power](slow-news-of-dead-sites.md)
 - [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md)
 - [An `open` shows that an account is worn](open-shows-wear.md)
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
@@ -166,6 +166,16 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [TypeScript refused a fleet file with only `nearest`](a-file-with-only-nearest.md)
 - [With two writes in doubt, a person who has no key may lose a guess](a-bookmark-names-one-write.md)
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
+- [A retyped try that was counted was said to have cost nothing](retyped-try-is-said-to-be-free.md)
+- [Memos outlived their record](memos-stay-on-the-phone.md)
+- [An account service of 0.2.0 could enroll nobody with a new library](untagged-token-enrolls-nobody.md)
+- [One site could keep an app from renewing its pass](busy-site-hides-a-bad-pass.md)
+- [A deletion in the new fleet alone was confirmed, and the key stayed](deletion-leaves-the-old-fleet-out.md)
+- [A cut-off move blocked its name for a third fleet's app](third-fleet-meets-a-parked-copy.md)
+- [An `Account` kept asking a dead fleet for a name that had moved](account-clings-to-a-dead-fleet.md)
+- [A spent budget for writes had a deletion refused](spent-budget-blocks-a-name-between-fleets.md)
+- [A cancelled write that had followed a move lost its receipt](cancel-after-a-move-loses-the-receipt.md)
+- [The example services refused a CRLF list with generations](crlf-list-deletes-nobody.md)
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
 - [After a cancel in mid-call, a repeat claimed a record that was gone](cancel-in-mid-call.md)

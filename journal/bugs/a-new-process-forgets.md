@@ -39,11 +39,11 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 The typo still costs two guesses in format 5, with no such place or a full one, or once three later tries have gone unanswered too.
 
-**Review.** An independent test found two flaws. A key dropped the memos, so a typo that was counted under one cost again. And a try that is counted under a memo's id is `unseen` by its own, so its repeat was made anew after another device's write. Memos now stay in memory, and such a repeat is refused once, as overtaken. The guess stays that of the earlier try, which ended `unknown`. So if its reply is lost, the later one can end as `refused`, `locked` or `no_account`, just as if the earlier try had arrived in its place. `a_try_that_is_counted_under_a_memo_is_recalled_as_wrong` is expected to fail. And `retyped` gives the present count, so a typo that races it may hear the same one.
+**Review.** An independent test found two flaws. A key dropped the memos, so a typo that was counted under one cost again. And a try that is counted under a memo's id is `unseen` by its own, so its repeat was made anew after another device's write. Memos now stay in memory, and such a repeat [ends `unknown`](retyped-try-is-said-to-be-free.md).
 
 It also found that an `Account` read the memos only once, and so missed that of a cancelled try whose `Account` was dropped a moment later. Rust now reads them before each try. A cancelled try's memo stays locked until its own `Account` is dropped or makes another call.
 
-**Test.** `a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess`, the kernel's `calls/tests/rollback/memos.rs`, and the case `a_typo_that_got_no_answer_is_one_guess_after_a_restart`.
+**Test.** `a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess`, the kernel's `calls/tests/rollback/memos.rs`, and the case `a_typo_that_got_no_answer_is_one_guess_after_a_restart`. `a_typo_whose_memo_was_not_kept_is_one_guess_too` is expected to fail.
 
 ## The review of the reset
 

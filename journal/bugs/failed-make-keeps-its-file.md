@@ -6,6 +6,8 @@
 
 **Fix.** All six print through `announce`, which removes a file that it has just made if the output is lost. A key that is given with `--existing` stays.
 
+A later review found that a closed pipe, as in `| true`, still kept the file, since [other output passes over that](closed-pipe-aborts.md). It now counts as lost. No program can tell if a reader takes the line into its pipe, and then drops it.
+
 **Cost.** None.
 
 **Test.** `a_make_whose_output_was_lost_can_be_repeated`.

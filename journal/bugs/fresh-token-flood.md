@@ -33,5 +33,19 @@ More than six calls are now remembered longer in proportion, up to 18 minutes. H
 
 **Test.** `a_reused_token_ranks_beside_people_only_once_in_50_seconds_however_it_is_paced`.
 
-**Still open.** A set can still spend its 22 calls each in one burst, and while that lasts, an owner whose token is older and no less used competes with it. Each account can have three tokens before it looks flooded.
+**Bursts.** A set can still spend its 22 calls each in one burst. An owner whose token was older and no less used was then behind it, or level, in all three orders. Now the third order gives each sign-in date a turn, within each number of calls. These are people's calls served in a second, by a scheduler that serves 2,000 and is flooded with 30,000:
+
+| people's calls | the flood's tokens | before | after |
+|---|---|---|---|
+| 50 first opens | newer, six calls each | 6 | 50 |
+| 600 first opens | the same | 67 | 112 |
+| 600 first finishes | the same | 19 | 56 |
+| 600 first opens | newer, one call each | 296 | 531 |
+| 600 first opens | of 100 dates, one call each | 306 | 267 |
+
+**Cost.** The last row. It was not measured on real boxes.
+
+**Test.** `a_burst_from_each_of_many_tokens_leaves_turns_for_older_sign_ins`.
+
+**Still open.** People beyond those turns still compete with the burst, so `a_burst_from_each_of_many_tokens_starves_no_older_sign_in` is expected to fail. More turns for dates would cost more in the last row, and a set whose sign-ins are spread as people's are takes them too. Each account can have three tokens before it looks flooded.
 Shedding at the gateways would save CPU, but would tell them apart no better. A client puzzle needs a new protocol, and was not tried.

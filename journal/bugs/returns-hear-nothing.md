@@ -18,6 +18,16 @@
 So 18% fewer got their keys, to tell the others what their phones already assume, and the storm's test failed. It also refused returns that would have been served after a short wait. We took it back.
 No gateway can tell everyone at any load: a refusal costs an eighth of a try, so at eight times its limit [refusals take all its time](refusals-took-all-of-a-gateway.md).
 
+**A second attempt that failed.** "Take silence after any refusal for another refusal" made the reply needless: a phone that was told to wait at all took silence for a wait of 500 ms. These figures are from virtual time, after one refusal for 200 ms.
+
+| | as it is | the attempt |
+|---|---|---|
+| datagrams and connections, if it is then ignored for 5 s | 52 and 13 | at most 25, and none |
+| median and p90 wait, if two sites have no power; 300 phones | 491 and 711 ms | 860 and 1,870 ms |
+| p99 wait on a poor link; 300 phones | 1,418 ms | 2,114 ms |
+
+Dead sites are the likeliest cause of an overload, so we took it back.
+
 **Cost.** None, since nothing changed.
 
 **Test.** `every_open_that_returns_in_a_storm_is_served_or_told` is expected to fail. The review also found that the storm's tests took 96% for "every newcomer". They now count each one that is read and ignored, and allow only the one that a shared fingerprint can cause.

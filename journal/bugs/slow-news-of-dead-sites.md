@@ -12,7 +12,17 @@ Probing them even when the first gateway was merely slow broke the bound on hand
 
 **Test.** `a_site_with_no_power_costs_a_phone_with_only_https_as_little_as_a_dead_one` and `a_lost_majority_is_told_within_two_seconds_on_a_slow_link`.
 
-**What is left.** TypeScript and an app's own HTTP stack do not see connections. To them such a site is a paused one, and they ask sites in turn. The app hears within 2 s that it is waiting, but `no_majority` can take several seconds more. No fix has been tried for those. `an_app_with_its_own_stack_hears_of_a_lost_majority_within_two_seconds` is expected to fail.
+## Without sight of connections
+
+TypeScript and an app's own HTTP stack do not see connections. To them such a site is a paused one, and they asked sites in turn. In virtual time, on a link of 300 ms, `no_majority` took 7.0 and 6.4 s.
+
+**Fix.** A call that has no answer after 800 ms probes one gateway of every other site, unless it has met an overload. A probe takes 1,140 ms on that link, so no later moment would do. TypeScript also counts what sites say while it looks for the nearest.
+
+Rust's search for an account's fleet told the app only its first obstacle, and now tells each graver one.
+
+**Cost.** Up to four more handshakes for each such call. With an own stack, a cold recovery began 6 in place of 2 at 300 ms, and 14 in place of 6 at 1,000 ms. Its wait was the same.
+
+**Test.** `an_app_with_its_own_stack_hears_of_a_lost_majority_within_two_seconds`, its twin in TypeScript's `retry.test.ts`, and the case `a_call_that_looks_for_its_fleet_tells_of_a_majority_that_is_lost_later`. The tests' own stack used to report when it had connected, which no real one does. It now connects as it posts.
 
 ## A busy site that dies
 

@@ -1,0 +1,15 @@
+# A deletion in the new fleet alone was confirmed, and the key stayed
+
+**How it showed.** An independent tester ordered `predecessor`, and deleted a name that had not moved, through the new fleet's own file. That was `locked`, and the app still recovered the key.
+
+**Cause.** A deletion was the one call that [the order](a-fleet-that-is-left-out.md) did not cover.
+
+**Fix.** With no predecessor in its file, a library first asks for the status, within the same deadline. If that is `invalid`, so is the deletion.
+
+A name that is [stranded between the fleets](successor-is-rolled-back.md) used to be deleted in the new one alone. If that has named the old one, the file that names both now deletes it.
+
+We dropped a check in the boxes. The second half of a deletion in both fleets is the same call, so they would turn down the tool of 0.2.0 after it had deleted the key.
+
+**Cost.** A deletion takes one more `open` and one more commit's wait. An older tool must still be given the file that names both fleets, as its manual says.
+
+**Test.** The case `a_deletion_that_leaves_a_named_predecessor_out_is_invalid`.
