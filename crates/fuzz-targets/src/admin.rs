@@ -2,16 +2,19 @@
 
 use hushvault_box::http;
 use hushvault_box::parsers::{self, AdminCall};
+use hushvault_kernel::amendment::Provision;
 use hushvault_kernel::order::SignedOrder;
+use hushvault_kernel::seating;
 use serde_json::json;
 
-use crate::fleet::{Fleet, KEYS, MEMBERSHIP};
+use crate::fleet::{Fleet, KEYS, MEMBERSHIP, amendment, neighbours};
+use crate::hardware::NumberedChip;
 use crate::{Target, http_request};
 
-/// A whole request, or after a first byte of 0 or 1 only the body of an order or of a founding.
+/// A whole request, or after a first byte of 0 to 2 only the body of a reopening, a founding or an amendment.
 pub struct Calls(SignedOrder);
 
-const POSTS: [&str; 2] = ["POST /order", "POST /found"];
+const POSTS: [&str; 3] = ["POST /order", "POST /found", "POST /amendment"];
 
 impl Default for Calls {
     fn default() -> Self {
@@ -26,16 +29,38 @@ impl Target for Calls {
             json!({"order": MEMBERSHIP.charter, "signatures": self.0.signatures}),
         );
         let get = http_request("GET /status", "Host: box", "");
-        vec![
+        let (founded, chip) = (&MEMBERSHIP.charter, NumberedChip::new(7).public_key());
+        let mut seats = founded.seats.clone();
+        seats[2].chip = chip;
+        let changes = [
+            Provision::TopUp { guesses: 1 },
+            Provision::Custodians {
+                custodians: vec![chip],
+                threshold: 1,
+            },
+            Provision::NewChip { seat: 1, chip },
+            Provision::Issuers {
+                issuers: founded.issuers.clone(),
+            },
+            Provision::Seats(seating::Target(seats.into_iter().map(Some).collect())),
+            Provision::Readers {
+                readers: vec![chip],
+            },
+            Provision::Rotate,
+        ];
+        let amendments = changes.into_iter().chain(neighbours());
+        let amendments = amendments.map(|it| format!("\x02{}", json!(amendment(1, it))).into());
+        let others = [
             format!("\x00{order}").into(),
             format!("\x01{charter}").into(),
             get,
-        ]
+        ];
+        amendments.chain(others).collect()
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
         let bytes = match input {
-            [call @ 0..2, body @ ..] => http_request(
+            [call @ 0..3, body @ ..] => http_request(
                 POSTS[usize::from(*call)],
                 "Host: box",
                 &String::from_utf8_lossy(body),
@@ -62,6 +87,7 @@ impl Target for Calls {
                 );
                 valid
             }
+            Ok(AdminCall::Amendment(signed)) => KEYS.founding().preview(&signed.order).is_ok(),
             other => other.is_ok(),
         }
     }

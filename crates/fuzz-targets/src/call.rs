@@ -10,20 +10,34 @@ use hpke::kem::XWing;
 use hpke::{Deserializable, Kem, OpModeS, Serializable};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::encode;
+use hushvault_kernel::hardware::Chip;
+use hushvault_link::handshake::{Challenge, LinkKey};
+use hushvault_link::tags::Tags;
 use hushvault_link::{self as link, ToBox};
+use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{Envelope, MAX_CALL, Ticket};
+use hushvault_protocol::exchange::Offset;
+use hushvault_protocol::moving::{Destination, Move, Notice, Voucher};
 use hushvault_protocol::reset::{ResetId, ResetSecret};
-use hushvault_protocol::wire::{Aim, Finish, Purpose, Reset, Try};
+use hushvault_protocol::wire::{Aim, Finish, Link, Purpose, Reset, Try};
 
-use crate::fleet::{ENROLLED, Fleet, KEYS, Reused};
-use crate::phone::{self, randomness};
+use crate::fleet::{ENROLLED, Fleet, KEYS, Reused, neighbours};
+use crate::hardware::NumberedChip;
+use crate::phone::{self, OLD_ROOT, predecessor, randomness};
 use crate::{RAW, Target, tagged};
 
 const PADDING: usize = 256;
 
-/// The bytes of a link after its greeting: the frames, and the outside of each call.
+/// The bytes of a link after its greeting: the tags, the frames, and the outside of each call.
 #[derive(Default)]
 pub struct Links;
+
+fn tags() -> Tags {
+    let (seat, nonce) = (0, [9; 32]);
+    LinkKey::new([1; 32]).tags(&Challenge { seat, nonce }, link::VERSIONS.newest)
+}
+
+const TAGGED: &[u8] = b"what the gateway sent";
 
 impl Target for Links {
     fn seeds(&self) -> Vec<Vec<u8>> {
@@ -38,11 +52,16 @@ impl Target for Links {
             },
             &mut both,
         );
-        vec![ping, both]
+        let (mut gateway, mut wire) = (tags(), Vec::new());
+        TAGGED.chunks(9).for_each(|it| gateway.add(it, &mut wire));
+        vec![ping, both, wire]
     }
 
     fn run(&mut self, mut input: &[u8]) -> bool {
-        let mut valid = false;
+        let mut believed = Vec::new();
+        let has_tags = tags().check(&mut input.into(), &mut believed).is_ok();
+        assert!(TAGGED.starts_with(&believed), "a tag was forged");
+        let mut valid = has_tags && believed == TAGGED;
         while let Ok(frame) = link::read(&mut input) {
             valid = match frame {
                 Some(ToBox::Call { call, .. }) => Envelope::of(call).is_some(),
@@ -64,7 +83,8 @@ impl Target for Links {
 /// the inside of a `Finish` under one of the tickets.
 pub struct Calls {
     fleet: Reused,
-    /// An exchange for each enrolled account, a write for one enrolled and one new, and a reset.
+    fleets: usize,
+    /// An exchange for each enrolled account, a write for one enrolled and one new, a reset, and a move for one enrolled and one new.
     tickets: Vec<Ticket>,
     /// The only whole calls that may open.
     genuine: [Vec<u8>; 2],
@@ -75,6 +95,43 @@ const OPEN: u8 = 1;
 const FIRST_TICKET: u8 = 2;
 /// This account is reset once its ticket has been issued, so calls under that ticket have lost a race.
 const OVERTAKEN: u8 = 4;
+const MOVERS: [u8; 2] = [5, ENROLLED + 1];
+
+/// Every step, with the predecessor's true signatures.
+fn moves(number: u8) -> [Finish; 6] {
+    let (account, from, id) = (phone::account(number), predecessor(), EnrollmentId([1; 16]));
+    let to = Destination::new(&KEYS.fleet(), Some(&id));
+    let sign = |digest: [u8; 32]| NumberedChip::new(OLD_ROOT).sign(&digest).0;
+    let voucher = Voucher {
+        to,
+        guesses_left: 7,
+        signature: sign(Voucher::digest(&from.fleet, &account, to, 7)),
+    };
+    let lock = Notice {
+        version: None,
+        signature: sign(Notice::digest(&from.fleet, &account, None)),
+    };
+    let (version, record, secret) = (1, phone::record(number), None);
+    let tell = |notice| Move::Tell { from, notice };
+    [
+        Move::Park {
+            id,
+            from,
+            version,
+            record,
+        },
+        Move::Ask,
+        tell(Notice::unsigned(version)),
+        Move::Arrive { from, voucher },
+        Move::Leave {
+            version,
+            to,
+            secret,
+        },
+        tell(lock),
+    ]
+    .map(|step| Finish::Move(account.clone(), step))
+}
 
 impl Default for Calls {
     fn default() -> Self {
@@ -83,11 +140,13 @@ impl Default for Calls {
         let openings = exchanges.chain([0, ENROLLED].map(|number| (number, Purpose::Write)));
         let tickets: Vec<_> = openings
             .chain([(3, Purpose::Reset)])
+            .chain(MOVERS.map(|number| (number, Purpose::Move)))
             .map(|(number, purpose)| fleet.ticket(number, purpose))
             .collect();
         let finish = tickets[0].seal(&Finish::Try(phone::wrong_try(0)), [0; 16]);
         Self {
             fleet: Reused::default(),
+            fleets: 0,
             tickets,
             genuine: [phone::opening(0, Purpose::Status).bytes, finish.bytes],
         }
@@ -107,7 +166,20 @@ impl Target for Calls {
             secret: ResetSecret::new([1; 32]),
             record: phone::record(3),
         };
+        let link = |number: u8| {
+            let offset = || Offset::new([number; 32]);
+            let memo = Finish::Memo(phone::wrong_try(number).share, offset());
+            let memo = self.tickets[usize::from(number)].seal(&memo, [0; 16]).bytes;
+            Link {
+                memo,
+                offset: offset(),
+            }
+        };
         let finishes = [
+            (
+                1,
+                Finish::TryAfter(phone::wrong_try(1), vec![link(0), link(1)]),
+            ),
             (0, aimed(0, Aim::Recover)),
             (1, aimed(1, Aim::Change(phone::record(1)))),
             (2, aimed(2, Aim::Erase)),
@@ -132,8 +204,13 @@ impl Target for Calls {
             Purpose::Recall(phone::wrong_try(1).share),
             Purpose::RecallReset(reset().id),
             Purpose::Reset,
+            Purpose::Whereabouts(predecessor()),
+            Purpose::Move,
         ]
         .map(|purpose| phone::open(1, purpose));
+        let movers = (ENROLLED + 3..).zip(MOVERS);
+        let moves = movers.flat_map(|(ticket, number)| moves(number).map(|it| (ticket, it)));
+        let finishes = finishes.into_iter().chain(moves);
         let whole = self.genuine.iter().map(|call| tagged(RAW, call));
         whole
             .chain(opens.map(|open| tagged(OPEN, encode(&open))))
@@ -155,6 +232,11 @@ impl Target for Calls {
         let fleet = self.fleet.for_one_of(LIFETIME);
         if is_new {
             fleet.reset(OVERTAKEN, 0);
+            self.fleets += 1;
+            // Until its predecessor is gone, a fleet enrolls nobody.
+            if self.fleets.is_multiple_of(2) {
+                neighbours().into_iter().for_each(|it| fleet.amend(it));
+            }
         }
         let ending = fleet.serve(&call).name;
         assert!(

@@ -11,7 +11,7 @@ use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::calls::{Reading, Step};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::segments::{Name, PAGE};
-use hushvault_kernel::{Journal, LOGS, Ledger};
+use hushvault_kernel::{Journal, LOGS, Ledger, distrust_the_cache, encode};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::wire::{Finish, Purpose};
 use tempfile::TempDir;
@@ -164,6 +164,42 @@ impl Target for Ledgers {
     }
 }
 
+/// The double-write buffer, given its checksum. A start makes its writes, so they also reach the blocks' parity.
+#[derive(Default)]
+pub struct Overwrites(Ledgers);
+
+const BUFFER: &str = "overwrites-0";
+
+impl Target for Overwrites {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let files = self.0.disk.list().unwrap().into_iter();
+        let of_log_0 = files.filter(|file| Name::parse(file).is_some_and(|it| it.log == 0));
+        let damage = |file: String| [9, PAGE].map(|at| encode(&vec![(&file, at, "damage")]));
+        of_log_0.flat_map(damage).collect()
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let (sound, checksum) = (&self.0.disk, blake3::hash(input));
+        let mut disk = Files::one(BUFFER, [checksum.as_bytes(), input].concat());
+        let files = sound.list().unwrap();
+        for file in &files {
+            disk.write(file, 0, &sound.whole(file)).unwrap();
+        }
+        distrust_the_cache(&mut disk).unwrap();
+        let last = self.0.blocks.last().unwrap();
+        assert!(Ledger::load(0, &disk, &KEYS).through() <= last.cut.index);
+        let left = disk.list().unwrap();
+        for file in left.iter().filter(|it| *it != BUFFER) {
+            assert!(files.contains(file), "the buffer has made a file");
+            assert!(
+                Name::parse(file).is_some() || disk.whole(file) == sound.whole(file),
+                "the buffer has changed {file}, which is not the store's"
+            );
+        }
+        left == files
+    }
+}
+
 pub struct Journals {
     chain: Chain,
     name: String,
@@ -306,7 +342,7 @@ impl Target for Chips {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let slot = |writes| tagged(14, [&[writes, 1, 0][..], &[1; 11]].concat());
         let device = tagged(69, tagged(2, [1; 68]));
-        let membership = tagged(u8::MAX, hushvault_kernel::encode(&*MEMBERSHIP));
+        let membership = tagged(u8::MAX, encode(&*MEMBERSHIP));
         vec![
             vec![RAW, 0, 0, 1],
             tagged(SEAL, [slot(1), slot(2), device, membership].concat()),

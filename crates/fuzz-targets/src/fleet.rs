@@ -10,19 +10,19 @@ use bytes::Bytes;
 use hushvault_box::policy::{self, Effect, Engine, Policy};
 use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::amendment::{Amendment, Inheritance, Provision, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending, Extent, Reading, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
-use hushvault_kernel::order::{Order, Reopening, SignedOrder};
+use hushvault_kernel::order::{Order, Reopening, Signed, SignedOrder};
 use hushvault_kernel::{
     Event, Journal, LOGS, Ledger, Outcome, Request, Seat, Shelf, Start, StoreWorker, Tuning, Vault,
 };
-use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::wire::{self, Purpose, Reply};
+use hushvault_protocol::{FleetId, GUESSES};
 
 use crate::hardware::{Files, NumberedChip};
 use crate::phone::{self, ISSUER_SEED, time_of_day};
@@ -175,6 +175,16 @@ impl Fleet {
         assert!(ready, "box {seat} was never seated");
     }
 
+    pub fn amend(&mut self, change: Provision) {
+        let vault = &mut self.machines[0].engine.vault;
+        let serial = vault.in_force().serial() + 1;
+        vault.amend(amendment(serial, change)).unwrap();
+        self.tick_until(|fleet| {
+            let logs = fleet.machines[0].engine.vault.status().logs;
+            logs.iter().all(|it| it.amendments == serial).then_some(())
+        })
+    }
+
     pub fn enroll(&mut self, number: u8) {
         let enroll = self
             .ticket(number, Purpose::Write)
@@ -296,9 +306,28 @@ impl Fleet {
     }
 }
 
-fn signed(order: Reopening) -> SignedOrder {
+/// They name a predecessor and a successor.
+pub fn neighbours() -> [Provision; 2] {
+    let (from, is_gone, fleet) = (phone::predecessor(), false, FleetId([2; 32]));
+    [
+        Provision::Predecessor(Inheritance { from, is_gone }),
+        Provision::Successor { fleet },
+    ]
+}
+
+pub fn amendment(serial: u32, change: Provision) -> Signed<Amendment> {
+    let (fleet, nonce) = (KEYS.fleet(), 0);
+    signed(Amendment {
+        fleet,
+        serial,
+        nonce,
+        change,
+    })
+}
+
+fn signed<T: Order>(order: T) -> Signed<T> {
     let custodian = NumberedChip::new(CUSTODIAN);
-    SignedOrder {
+    Signed {
         signatures: vec![(custodian.public_key(), custodian.sign(&order.digest()))],
         order,
     }

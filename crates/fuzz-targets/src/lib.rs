@@ -25,7 +25,7 @@ pub trait Target {
 
 type Make = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Make); 13] = [
+pub const TARGETS: [(&str, Make); 14] = [
     ("gateway", make::<gateway::Gateways>),
     ("gateway-link", make::<call::Links>),
     ("token", make::<token::Tokens>),
@@ -36,6 +36,7 @@ pub const TARGETS: [(&str, Make); 13] = [
     ("frame", make::<peer::Frames>),
     ("admin", make::<admin::Calls>),
     ("ledger", make::<disk::Ledgers>),
+    ("overwrites", make::<disk::Overwrites>),
     ("journal", make::<disk::Journals>),
     ("record", make::<disk::Records>),
     ("chip", make::<disk::Chips>),

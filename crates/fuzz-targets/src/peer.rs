@@ -72,6 +72,8 @@ fn rare_batches() -> Vec<Vec<u8>> {
     let is_at_home = |number: &u8| KEYS.hash(&phone::account(*number)).home() == 0;
     let number = (0..u8::MAX).find(is_at_home).unwrap();
     let account = KEYS.hash(&phone::account(number));
+    // The commands that end a name spare those that the other targets enroll.
+    let ending = KEYS.hash(&phone::account((0..u8::MAX).rfind(is_at_home).unwrap()));
     let issuers = &MEMBERSHIP.charter.issuers;
     let bearer = issuers.verify(&phone::token(0), &KEYS.fleet(), phone::time_of_day());
     let write = (
@@ -80,6 +82,8 @@ fn rare_batches() -> Vec<Vec<u8>> {
         None::<()>,
         1_u8,
     );
+    let (seen, stamps) = ([Position::GENESIS; LOGS], [(ERA, 1_u8); LOGS]);
+    let (lineage, order) = ([1_u8; 4], [0_u8, 1, 2, 3, 4]);
     let commands = [
         // `Enact` of `Claimed`, and a `Dateline`.
         encode(&(5_u8, 3_u8, Tenure::default(), [1_u8; 32])),
@@ -89,8 +93,34 @@ fn rare_batches() -> Vec<Vec<u8>> {
         encode(&(11_u8, account, 1_u8, write.0)),
         encode(&(11_u8, account, 2_u8, 2_u8)),
         encode(&(11_u8, account, 3_u8, write.0)),
+        // An `Attempt` with one forerunner.
+        encode(&(
+            (0_u8, account, 1_u8, write.0),
+            [2_u8, 0, 1, 0],
+            write.0,
+            false,
+            [[1_u8; 32]; 2],
+        )),
+        // `Move`, to discard a copy, to bring a count and to leave.
+        encode(&(23_u8, ending, (3_u8, lineage, Some(1_u8)), true, order)),
+        encode(&(
+            23_u8,
+            ending,
+            (2_u8, None::<()>, lineage, 7_u8),
+            true,
+            order,
+        )),
+        encode(&(
+            23_u8,
+            ending,
+            (1_u8, [1_u8; 16], 0_u8, None::<()>),
+            true,
+            order,
+        )),
+        // `Relocked` and `DeleteIn`.
+        encode(&(24_u8, 0_u8, stamps)),
+        encode(&(26_u8, 0_u8, ending)),
     ];
-    let (seen, stamps) = ([Position::GENESIS; LOGS], [(ERA, 1_u8); LOGS]);
     let start = encode(&([0_u8; 8], 0_u8, seen, stamps, 1_u8));
     // It ends with one head, of a name that has never been used.
     Vec::from(commands.map(|command| [&start[..], &command, &[2, 0, 0]].concat()))
@@ -107,6 +137,16 @@ pub fn commit_rare_batches(fleet: &mut Fleet) {
         fleet.deliver(to, received(from, frame));
         fleet.tick();
     }
+}
+
+/// A halt, and `Records` of log 0 that are wanted and found.
+fn rare_frames() -> [Vec<u8>; 3] {
+    let (records, account) = ([HALTED, Seat::MAX, 1, 0, 3], KEYS.hash(&phone::account(0)));
+    [
+        vec![HALTED, 1],
+        encode(&(records, 0_u8, vec![account])),
+        encode(&(records, 1_u8, u64::from(ERA) << 32, encode(&account))),
+    ]
 }
 
 const HALTED: u8 = 8;
@@ -133,7 +173,7 @@ impl Target for Frames {
                     .flat_map(|batch| proposals(batch))
                     .map(routed),
             )
-            .chain([routed((1, 0, vec![HALTED, 1].into()))])
+            .chain(rare_frames().map(|frame| routed((1, 0, frame.into()))))
             .collect()
     }
 
@@ -188,7 +228,9 @@ mod tests {
             let holds = |frame: &Bytes| frame.windows(batch.len()).any(|part| part == batch);
             assert!(fleet.sent.iter().any(|(_, _, frame)| holds(frame)));
         }
-        assert!(Frames::default().run(&[SEATS, HALTED, 1]));
+        for frame in rare_frames() {
+            assert!(Frames::default().run(&tagged(SEATS, frame)));
+        }
     }
 
     /// An entry that cannot be read would otherwise be committed, and stop its log at every box for good.

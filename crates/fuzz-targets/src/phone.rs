@@ -7,17 +7,28 @@ use hushvault_edge::exchange;
 use hushvault_edge::password::{BackupKey, NewRecordExt, Stretched};
 use hushvault_edge::token::Issuer;
 use hushvault_protocol::exchange::{Binding, Proof};
-use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::fleet::{RootKey, Stretching};
+use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::token::MAX_LIFETIME;
 use hushvault_protocol::wire::{Aim, Enroll, Finish, NewRecord, Open, Purpose, Reset, Try};
-use hushvault_protocol::{AccountId, EnrollmentId};
+use hushvault_protocol::{AccountId, EnrollmentId, FleetId};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::fleet::KEYS;
+use crate::hardware::NumberedChip;
 
 pub const ISSUER_SEED: [u8; 32] = [9; 32];
+/// The number of the chip that signs as the predecessor's root.
+pub const OLD_ROOT: u8 = 98;
+
+pub fn predecessor() -> Predecessor {
+    Predecessor {
+        fleet: FleetId([1; 32]),
+        root: RootKey(NumberedChip::new(OLD_ROOT).public_key().0),
+    }
+}
 
 pub fn time_of_day() -> SystemTime {
     UNIX_EPOCH + Duration::from_secs(9)

@@ -24,7 +24,14 @@ impl Target for Tokens {
         let claims = json!({"sub": "ana", "aud": ["other", KEYS.fleet()], "exp": 2e3, "nbf": 0.5});
         let kid = &Issuer::from_seed(ISSUER_SEED).public_key().to_string()[..16];
         let header = json!({"alg": "EdDSA", "kid": kid, "crit": null});
+        let scoped = |scope| {
+            let mut claims = claims.clone();
+            claims["scope"] = scope;
+            tagged(SEAL, format!("{header}\n{claims}"))
+        };
         vec![
+            scoped(json!("recover move")),
+            scoped(json!(["recover", "move"])),
             tagged(RAW, &self.0),
             tagged(SEAL, format!("{header}\n{claims}")),
         ]
