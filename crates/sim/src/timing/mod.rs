@@ -36,10 +36,12 @@ struct Sample {
 }
 
 /// Each seed founds a fleet and times 1,000 tries on it. Returns a table, and whether the password showed.
-pub fn measure(seeds: Range<u64>, blinding: Blinding) -> (String, bool) {
+///
+/// With a `memo`, each try brings that of an earlier one with the right password. So only right tries repeat it.
+pub fn measure(seeds: Range<u64>, blinding: Blinding, memo: bool) -> (String, bool) {
     let fleets: Vec<_> = seeds
         .into_par_iter()
-        .map(|seed| time_one_fleet(seed, blinding))
+        .map(|seed| time_one_fleet(seed, blinding, memo))
         .collect();
     let (mut table, mut leaks) = (String::new(), false);
     for &stage in Stage::VARIANTS {
@@ -65,12 +67,16 @@ pub fn measure(seeds: Range<u64>, blinding: Blinding) -> (String, bool) {
     (table, leaks)
 }
 
-fn time_one_fleet(seed: u64, blinding: Blinding) -> Vec<Sample> {
+fn time_one_fleet(seed: u64, blinding: Blinding, memo: bool) -> Vec<Sample> {
     let mut dice = Dice::new(seed);
     let mut fleet = Fleet::found(&mut dice);
     let mut samples = Vec::new();
     for number in 0..ACCOUNTS_FOR_A_FLEET {
-        let phone = Phone::enroll(&mut fleet, number, &mut dice);
+        let mut phone = Phone::enroll(&mut fleet, number, &mut dice);
+        if memo {
+            let earlier = Blinding::Honest.of(&phone.password(true, &mut dice), &mut dice);
+            phone.keep_memo(&earlier, &mut dice);
+        }
         // The calls are made in advance, so that the phone's own work leaves no trace in the caches.
         let classes = [(); TRIES_FOR_AN_ACCOUNT].map(|()| dice.chance(0.5));
         let calls = classes.map(|right| phone.finish(right, blinding, Aim::Recover, &mut dice));

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use hushvault_edge::envelope::{Recipient, SealedCall, TicketExt};
-use hushvault_edge::exchange;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::password::{BackupKey, NewRecordExt, Stretched};
 use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Open, Purpose, Try};
+use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, Link, NewRecord, Open, Purpose, Try};
 use hushvault_protocol::{AccountId, EnrollmentId};
 
 use super::fleet::{Fleet, TIME_OF_DAY};
@@ -22,11 +22,23 @@ pub enum Blinding {
     Zero,
 }
 
+impl Blinding {
+    pub(super) fn of(self, password: &[u8; 32], dice: &mut Dice) -> Prover {
+        let entropy = match self {
+            Self::Honest => dice.bytes(),
+            Self::Zero => [0; 64],
+        };
+        Prover::new(Stretched::from_output(password), &entropy)
+    }
+}
+
 pub struct Phone {
     binding: Binding,
     password: [u8; 32],
     ticket: Box<Ticket>,
     box_share: Share,
+    /// Each with the scalar that is stored beside it. They go with every try.
+    memos: Vec<(Vec<u8>, [u8; 32])>,
 }
 
 fn record(binding: &Binding, password: &[u8; 32]) -> NewRecord {
@@ -67,19 +79,29 @@ impl Phone {
                 password,
                 ticket,
                 box_share: share,
+                memos: Vec::new(),
             },
             other => panic!("{other:?}"),
         }
     }
 
     /// It draws the same dice for either password.
+    pub fn password(&self, right: bool, dice: &mut Dice) -> [u8; 32] {
+        [dice.bytes(), self.password][usize::from(right)]
+    }
+
     pub fn finish(&self, right: bool, blinding: Blinding, aim: Aim, dice: &mut Dice) -> SealedCall {
-        let password = Stretched::from_output(&[dice.bytes(), self.password][usize::from(right)]);
-        let entropy = match blinding {
-            Blinding::Honest => dice.bytes(),
-            Blinding::Zero => [0; 64],
-        };
-        let typed = exchange::Prover::new(password, &entropy);
+        self.send(&blinding.of(&self.password(right, dice), dice), aim, dice)
+    }
+
+    pub fn keep_memo(&mut self, typed: &Prover, dice: &mut Dice) {
+        let stored = dice.bytes();
+        let memo = Finish::Memo(typed.share(), typed.offset_from(&stored));
+        let sealed = self.ticket.seal(&memo, dice.bytes());
+        self.memos.push((sealed.bytes, stored));
+    }
+
+    pub fn send(&self, typed: &Prover, aim: Aim, dice: &mut Dice) -> SealedCall {
         let (_, proof) = typed
             .prove(&self.binding, &self.box_share)
             .expect("the box's share is a point");
@@ -91,7 +113,15 @@ impl Phone {
             aim,
             earlier: Vec::new(),
         };
-        self.ticket.seal(&Finish::Try(message), dice.bytes())
+        let link = |(memo, stored): &(Vec<u8>, _)| Link {
+            memo: memo.clone(),
+            offset: typed.offset_from(stored),
+        };
+        let finish = match &self.memos[..] {
+            [] => Finish::Try(message),
+            memos => Finish::TryAfter(message, memos.iter().map(link).collect()),
+        };
+        self.ticket.seal(&finish, dice.bytes())
     }
 
     #[cfg(test)]

@@ -49,6 +49,33 @@ fn until_the_commit_every_frame_and_disk_write_is_the_same_for_a_right_and_a_wro
 }
 
 #[test]
+#[ignore = "slow"]
+fn until_the_commit_nothing_shows_whether_a_try_repeats_the_typo_of_its_memo() {
+    for (seed, has_arrived) in (0..6).zip([false, true].into_iter().cycle()) {
+        let [same, other, right] = [0, 1, 2].map(|choice| {
+            let dice = &mut Dice::new(seed);
+            let mut fleet = Fleet::found(dice);
+            let mut phone = Phone::enroll(&mut fleet, 0, dice);
+            let passwords = [false, false, true].map(|right| phone.password(right, dice));
+            let typo = Blinding::Honest.of(&passwords[0], dice);
+            if has_arrived {
+                fleet.call(&phone.send(&typo, Aim::Recover, dice));
+            }
+            phone.keep_memo(&typo, dice);
+            let aim = [Aim::Recover, Aim::Erase, phone.change()][seed as usize % 3].clone();
+            let call = phone.send(&Blinding::Honest.of(&passwords[choice], dice), aim, dice);
+            let (waiting, _) = fleet.until_the_commit(&call, Stopwatch::default());
+            let before = (call.bytes.len(), fleet.seen.clone());
+            (before, fleet.commit(&call, waiting))
+        });
+        assert!(same.0 == other.0 && same.0 == right.0, "seed {seed}");
+        assert!(matches!(same.1, Answer::Retyped { .. }), "{:?}", same.1);
+        assert!(matches!(other.1, Answer::Wrong { .. }), "{:?}", other.1);
+        assert!(matches!(right.1, Answer::Key { .. } | Answer::Changed));
+    }
+}
+
+#[test]
 fn the_statistics_find_a_small_shift_under_drift_and_interruptions_and_nothing_in_the_control() {
     let mut dice = Dice::new(0);
     let [leak, control] = [(); 2].map(|()| Vec::from_iter((0..20_000).map(|_| dice.chance(0.5))));
