@@ -152,6 +152,8 @@ impl MarksFile {
     }
 
     pub fn write_bytes(&self, at: usize, bytes: &[u8]) -> Result<()> {
+        #[cfg(test)]
+        crate::tests::WRITES.with_borrow_mut(|all| all.push((at, bytes.into())));
         let write = || self.file.write_all_at(bytes, at as u64);
         // Unlike a sync, a write that has failed has lost nothing.
         let write = || write().or_else(|_| write()).or_else(|_| write());

@@ -18,6 +18,13 @@ use crate::stand_in::TWINS;
 
 const COPIES: [usize; 4] = [0, BLOCK, TWINS, TWINS + BLOCK];
 
+type Writes = Vec<(usize, Vec<u8>)>;
+
+thread_local! {
+    /// This thread's, to any file of marks. A sync follows each.
+    pub static WRITES: std::cell::RefCell<Writes> = Default::default();
+}
+
 fn marks(era: u32, index: u64) -> Marks {
     Marks {
         era,

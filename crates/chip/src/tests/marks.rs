@@ -197,6 +197,38 @@ fn a_start_writes_the_current_copy_again_though_it_reads_as_sound() {
     assert_ne!(fs::metadata(&chip.path).unwrap().modified().unwrap(), never);
 }
 
+/// A sync that fails leaves its bytes in the cache, and anything on the disk. No later sync writes them.
+#[test]
+fn a_failed_sync_a_restart_and_a_power_cut_in_any_write_lose_no_marks() {
+    let write = |blocks: &mut Blocks, (at, bytes): &(usize, Vec<u8>)| {
+        blocks[at / BLOCK][..bytes.len()].copy_from_slice(bytes)
+    };
+    let writes_to_marks = || Vec::from_iter(WRITES.take().into_iter().filter(|it| it.0 <= BLOCK));
+    for failed in 0..2 {
+        let chip = TestChip::member();
+        let mut held = chip.hold().unwrap();
+        held.raise(marks(1, 1)).unwrap();
+        let (mut cache, _) = (chip.blocks(), WRITES.take());
+        held.raise(marks(1, 2)).unwrap();
+        drop(held);
+        let writes = writes_to_marks();
+        writes[..=failed]
+            .iter()
+            .for_each(|it| write(&mut cache, it));
+        let mut disk = spoiled(&cache, &[writes[failed].0 / BLOCK], 0x55);
+
+        chip.put(&cache);
+        chip.hold().unwrap().raise(marks(1, 3)).unwrap();
+        for next in writes_to_marks() {
+            let read = chip.start_on(&spoiled(&disk, &[next.0 / BLOCK], 0x55));
+            let is_kept = (1..=3).any(|index| read == Some(marks(1, index)));
+            assert!(is_kept, "sync {failed} failed, and left {read:?}");
+            write(&mut disk, &next);
+        }
+        assert_eq!(chip.start_on(&disk), Some(marks(1, 3)));
+    }
+}
+
 #[test]
 fn a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one() {
     for (file, order) in [("okno", [2, 0]), ("ok", [2, 0]), ("nook", [0, 2])] {

@@ -18,6 +18,7 @@ use crate::ledger::command::Command;
 use crate::ledger::history::Tip;
 use crate::policy::Policy;
 use crate::releases::{Approvals, TpmTerms};
+use crate::vault::reopening::Phase;
 
 const NAMED: Position = Position { term: 1, index: 9 };
 
@@ -436,4 +437,29 @@ fn a_blank_chip_that_loses_its_seat_during_its_hello_is_not_admitted() {
         assert_eq!(vault.in_force().serial(), 1);
         assert_eq!(vault.admit_by_log(SEAT_1, claim), Err(Unwelcome::Retired));
     }
+}
+
+/// See `journal/bugs/detours-speak-for-any-seat.md`.
+#[test]
+fn an_acceptance_that_is_sent_on_in_another_seats_name_counts_for_no_other_seat() {
+    let (mut vault, ballot, _) = box_with(NAMED, Rc::default());
+    vault.reopener.phase = Phase::Following(Opening::new(ballot.clone()).into());
+    let signature = |seat| Signature([seat; 64]);
+    for (seat, from) in [(2, 2), (1, 2), (1, 0), (1, 9), (1, 1)] {
+        let support = crate::frames::Support {
+            ballot: ballot.clone(),
+            seat,
+            acceptance: Some(signature(seat)),
+            voters: Default::default(),
+        };
+        let frame = Frame::Support(support.into()).encode().0;
+        vault.receive(1, Frame::Detour { from, to: 0, frame });
+    }
+    let Phase::Following(opening) = vault.reopener.phase else {
+        panic!("it has left the ballot")
+    };
+    assert_eq!(
+        opening.accepted,
+        [1, 2].map(|it| (it, signature(it))).into()
+    );
 }

@@ -199,3 +199,22 @@ fn a_gateway_is_behind_only_while_its_socket_stays_late() {
     let behind = reads.map(|(at, waited)| lag.note(ms(waited), start + ms(at)));
     assert_eq!(behind, [false, false, false, true, true, false]);
 }
+
+/// See `journal/bugs/gateways-aborted-after-an-overload.md`.
+#[test]
+fn the_wait_that_is_told_stays_in_range_whatever_comes_or_stays_away() {
+    // Each period has three bits: whether calls are answered, refused by a box, and shed.
+    for periods in 0..1 << 12 {
+        let mut now = Instant::now();
+        let mut gate = gate::Gate::new(now);
+        for period in (0..5).map(|it| periods >> (3 * it)) {
+            let count = |bit: u32| 0..99 * (period >> bit & 1);
+            count(0).for_each(|_| gate.note_answer());
+            count(1).for_each(|_| gate.note_refusal(now));
+            count(2).for_each(|_| gate.note_shed());
+            now += WAIT_PERIOD;
+            gate.tick(now);
+            assert!((SHORTEST_TOLD..=LONGEST_TOLD).contains(&gate.wait()));
+        }
+    }
+}
