@@ -187,6 +187,29 @@ async fn restart_with_damaged_segments(and_blocks: bool) {
     assert!(sound.len() == 15 && segments(one) == sound);
 }
 
+/// See `journal/bugs/last-copy-never-offered.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_segment_that_has_lost_its_first_page_still_lends_the_last_copy_of_another() {
+    let _turn = turn(3).await;
+    let dir = filled(1_800_000);
+    let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
+        .await
+        .unwrap();
+    let sound = segments(&fleet.boxes()[0]);
+    fleet.boxes().iter().for_each(LocalBox::kill);
+    for (one, page) in fleet.boxes().iter().zip([0, 100, 100]) {
+        for (name, _) in &sound {
+            let file = fs::File::options().write(true).open(one.disk().join(name));
+            (file.unwrap().write_all_at(b"damage", page * PAGE as u64)).unwrap();
+        }
+        one.restart().unwrap();
+    }
+    succeed(&mut within(&dir, "reopen --dir fleet"), "");
+    fleet.wait_until_ready(PATIENCE).await.unwrap();
+    assert!(sound.len() == 15 && fleet.boxes().iter().all(|one| segments(one) == sound));
+}
+
 /// These rows were never in memory, so only a peer has the page.
 #[tokio::test]
 #[ignore = "slow"]

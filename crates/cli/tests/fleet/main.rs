@@ -23,6 +23,7 @@ mod lean;
 mod life;
 mod monitoring;
 mod operator;
+mod outages;
 mod pepper;
 mod prober;
 mod procedures;

@@ -2,7 +2,7 @@
 
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::hardware::{Chip, Marks};
-use hushvault_kernel::order::SignedOrder;
+use hushvault_kernel::order::{Incarnation, SignedOrder};
 use hushvault_lab::ceremony::{Custodian, Opened, OrderFile, Paper};
 use hushvault_lab::files;
 use hushvault_protocol::FleetId;
@@ -104,6 +104,28 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
     assert_all_refuse(&admins, &genuine, "opened the vault once").await;
     assert_closed(&people);
     assert_eq!(highest_era().await, served);
+}
+
+/// See `journal/bugs/order-with-a-zero-incarnation.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn an_order_that_names_the_incarnation_0_stops_no_box() {
+    let rig = Rig::five().await;
+    let admins = rig.layout().admins();
+    rig.people().enroll(0..1);
+    power_cut(&rig).await;
+    let mut order = reckless_order(&rig, &statuses(&admins).await);
+    order.incarnations[0] = Incarnation([0; _]);
+    let signed = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    for admin in &admins {
+        admin.order(&signed).await.ok();
+    }
+    // It opens nothing if box 0 alone has a copy that it names.
+    if rig.wait_until_ready(PATIENCE / 6).await.is_err() {
+        stdout_of(rig.run_reopen());
+    }
+    rig.all_seated().await;
+    (0..5).for_each(|number| rig.people().recover(0..1, 10, Some(number)));
 }
 
 #[tokio::test]

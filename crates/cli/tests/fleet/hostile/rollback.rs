@@ -182,13 +182,9 @@ impl FirstThree {
 
 /// The tools take a founding that needed a second ballot for a reopening, and then also suspect the survivors of a fork.
 async fn never_reopened() -> Rig {
-    for _ in 0..10 {
-        let rig = Rig::on_files().await;
-        if era_of(&rig.layout().admins()).await == 1 {
-            return rig;
-        }
-    }
-    panic!("no founding took one ballot")
+    let rig = Rig::on_files().await;
+    assert_eq!(era_of(&rig.layout().admins()).await, 1);
+    rig
 }
 
 #[tokio::test]
