@@ -32,6 +32,10 @@ fn row(name: &str, link: &Link, options: &Options) -> String {
             costs = std::array::from_fn(|at| costs[at] + cost[at]);
         }
         waits.sort();
+        assert!(
+            !waits.contains(&Duration::MAX),
+            "a phone got no key: {name}"
+        );
         let at = |thousandths: usize| waits[waits.len() * thousandths / 1000].as_millis();
         row += &format!(" {} / {} / {} |", at(500), at(990), at(999));
         if prepared {
@@ -42,7 +46,7 @@ fn row(name: &str, link: &Link, options: &Options) -> String {
 }
 
 #[test]
-#[ignore = "prints a table, and checks nothing"]
+#[ignore = "a benchmark"]
 fn model_of_the_links() {
     let (usual, copies) = (at_home(), |copies| Options {
         copies,

@@ -326,7 +326,7 @@ fn the_phones_of_a_silent_gateway_spread_over_its_neighbours() {
 }
 
 #[test]
-#[ignore = "prints a table, and checks nothing"]
+#[ignore = "a benchmark"]
 fn model_of_a_faults_onset() {
     let faults = [
         ("calm", CALM),
@@ -342,6 +342,10 @@ fn model_of_a_faults_onset() {
     ];
     let cell = |crowd: Crowd| {
         let figures = crowd.measure(6000);
+        assert!(
+            !figures.waits.contains(&Duration::MAX),
+            "a phone got no key"
+        );
         format!(
             " {} / {} ({:.1}, {:.2}) |",
             figures.percentile(50).as_millis(),
