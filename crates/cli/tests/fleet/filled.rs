@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use hushvault_kernel::LOGS;
@@ -192,22 +193,42 @@ async fn restart_with_damaged_segments(and_blocks: bool) {
 #[ignore = "slow"]
 async fn a_segment_that_has_lost_its_first_page_still_lends_the_last_copy_of_another() {
     let _turn = turn(3).await;
-    let dir = filled(1_800_000);
+    let dir = filled(20_000);
+    let files = fs::read_dir(dir.path().join("fleet/boxes/0/disk")).unwrap();
+    let mut paths = files.map(|it| it.unwrap().path());
+    let older = (paths.find(|it| it.to_string_lossy().contains("segment-3-"))).unwrap();
+    let mut spoiled = fs::read(&older).unwrap();
+    let middle = spoiled.len() / PAGE / 2 * PAGE;
+    spoiled[middle - 9 * PAGE..middle + 9 * PAGE].fill(0);
+
     let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
         .await
         .unwrap();
-    let sound = segments(&fleet.boxes()[0]);
+    let newer = folded_segments_of_log_3(&fleet).await;
     fleet.boxes().iter().for_each(LocalBox::kill);
-    for (one, page) in fleet.boxes().iter().zip([0, 100, 100]) {
-        for (name, _) in &sound {
-            let file = fs::File::options().write(true).open(one.disk().join(name));
-            (file.unwrap().write_all_at(b"damage", page * PAGE as u64)).unwrap();
-        }
+    let sound = fs::read(&newer[0]).unwrap();
+    // Box 0 falls back on the older segment.
+    fs::write(older, spoiled).unwrap();
+    for ((one, path), offset) in fleet.boxes().iter().zip(&newer).zip([0, middle, middle]) {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"damage", offset as u64).unwrap();
         one.restart().unwrap();
     }
     succeed(&mut within(&dir, "reopen --dir fleet"), "");
     fleet.wait_until_ready(PATIENCE).await.unwrap();
-    assert!(sound.len() == 15 && fleet.boxes().iter().all(|one| segments(one) == sound));
+    assert!(newer.iter().all(|path| fs::read(path).unwrap() == sound));
+}
+
+/// One for each box, once the first fold has replaced the filled one.
+async fn folded_segments_of_log_3(fleet: &LocalFleet) -> Vec<PathBuf> {
+    let mut found = Vec::new();
+    eventually("every box has folded log 3", async || {
+        found = Vec::from_iter(fleet.boxes().iter().flat_map(crate::disks::segments));
+        found.retain(|(it, _)| it.log == 3);
+        found.len() == fleet.boxes().len() && found.iter().all(|(it, _)| it.cut.index > 2)
+    })
+    .await;
+    found.into_iter().map(|(_, path)| path).collect()
 }
 
 /// These rows were never in memory, so only a peer has the page.
@@ -219,20 +240,8 @@ async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
     let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
         .await
         .unwrap();
-    let of_log_3 = |one| {
-        let all = crate::disks::segments(one).into_iter();
-        Vec::from_iter(all.filter(|(it, _)| it.log == 3))
-    };
-    eventually(
-        "the first fold has replaced the filled segment",
-        async || {
-            let is_folded = |one| matches!(&of_log_3(one)[..], [(it, _)] if it.cut.index > 2);
-            fleet.boxes().iter().all(is_folded)
-        },
-    )
-    .await;
     let one = &fleet.boxes()[2];
-    let (_, path) = of_log_3(one).remove(0);
+    let path = folded_segments_of_log_3(&fleet).await.remove(2);
     let (sound, same_file) = (fs::read(&path).unwrap(), dir.path().join("link"));
     fs::hard_link(&path, &same_file).unwrap();
     let file = fs::File::options().write(true).open(&path).unwrap();

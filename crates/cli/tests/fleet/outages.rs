@@ -1,8 +1,11 @@
 //! What a fleet owes once it is back from a power cut.
 
-use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use hushvault_kernel::segments::PAGE;
 use hushvault_lab::local::LocalBox;
 use tokio::time::sleep;
 
@@ -17,10 +20,19 @@ async fn a_majority_that_lacks_records_waits_for_the_silent_boxes_that_have_them
     let rig = Rig::on_files().await;
     rig.people().enroll(0..200);
     age(&rig).await;
+    lose_on_a_majority(&rig, |path| {
+        let segment = fs::File::options().write(true).open(path)?;
+        segment.write_all_at(b"damage", PAGE as u64)
+    })
+    .await;
+    lose_on_a_majority(&rig, fs::remove_file).await;
+}
+
+async fn lose_on_a_majority(rig: &Rig, harm: fn(PathBuf) -> io::Result<()>) {
     let (holders, hollow) = rig.boxes().split_at(2);
     rig.boxes().iter().for_each(LocalBox::kill);
     for (_, path) in hollow.iter().flat_map(segments) {
-        fs::remove_file(path).unwrap();
+        harm(path).unwrap();
     }
     for one in hollow {
         one.restart().unwrap();
@@ -44,6 +56,8 @@ async fn a_majority_that_lacks_records_waits_for_the_silent_boxes_that_have_them
     rig.all_seated().await;
     holders.iter().for_each(|one| one.wipe().unwrap());
     (2..5).for_each(|number| rig.people().recover(0..200, 10, Some(number)));
+    holders.iter().for_each(|one| one.restart().unwrap());
+    rig.all_seated().await;
 }
 
 /// See `journal/bugs/saving-stampede.md`.
