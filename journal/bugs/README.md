@@ -32,9 +32,13 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Boxes that each lacked another record mended none](different-missing-records.md)
 - [One failed read made a box remove a sound block](unread-block-is-removed.md)
 - [One spoiled page lost a whole segment, or closed the vault](one-spoiled-page.md)
-- [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md) \*
+- [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md)
 - [Small damage lost more than its own rows](bad-page-hides-a-good-one.md)
 - [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
+- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md)
+- [A repeated merge removed its sound output, and then met damage](merge-removes-its-last-output.md)
+- [Blocks that were kept for a lost page kept locked records](blocks-beneath-a-lost-page.md)
+- [A box can pass for whole though a record that is back in force is blank](blank-outlives-a-rollback.md) \*
 - [A locked record stayed in the files for two days](locked-record-lingers.md)
 - [A box that was long away dropped entries that only its journal had](long-absence-discards-a-copy.md) \*
 - [A voter that was catching up made an open vault look closed](catching-up-voter.md)
@@ -260,7 +264,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
-- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
+- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md)
+- [A box with a hung disk kept a damaged majority from serving](hung-box-claims-to-be-whole.md)
+- [After a rollback, one lost page kept a fifth of all accounts waiting](lost-page-blocks-a-relocking.md)
 - [An upgrade stopped if every box lacked a record from 0.1.0](upgrade-stops-at-missing-records.md)
 - [A wiped box waited for its peers' scrub, if a block was spoiled on all of them](spoiled-block-is-lent-in-vain.md)
 - [A stray file kept an epoch's key from being erased](stray-file-keeps-a-key.md)

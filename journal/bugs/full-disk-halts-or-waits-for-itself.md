@@ -40,4 +40,4 @@ We dropped resuming the part first: peers may have replaced that file, and a mer
 
 **Cost.** That part is fetched or merged again. With no whole peer the box waits for room, and says so.
 
-**Test.** `a_box_that_is_short_of_room_removes_an_abandoned_part_unless_no_peer_is_whole`.
+**Test.** `a_box_that_is_short_of_room_removes_an_abandoned_part_unless_no_peer_is_whole`. By hand, on a really full disk, a box was killed beside three parts in turn. It came back with the fix, and not without.

@@ -29,6 +29,7 @@ use super::rulings::Ruling;
 use super::tallies::{Tallied, WrongTry};
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
+use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{Keys, TryId};
 use crate::ledger::Committed;
 use crate::ledger::command::{HoldCopy, Tally};
@@ -119,7 +120,7 @@ impl Head {
 
     /// Every attempt passes here before it is proposed. It may then do as a forerunner just what a retry of that one could.
     pub fn mark_forerunners(&self, attempt: &mut Attempt, lanes_format: u16) {
-        if lanes_format < 6 || attempt.forerunners.iter().any(|it| self.has_done(it.id)) {
+        if lanes_format < AFTER_0_2_0 || attempt.forerunners.iter().any(|it| self.has_done(it.id)) {
             attempt.forerunners = Box::default();
         }
         for earlier in &mut attempt.forerunners {
