@@ -3,6 +3,8 @@
 //! A box that went by its own clock alone would deny every honest caller once that clock was an hour ahead.
 //! This guards against accidents only. An attacker has every host, and so every clock.
 //!
+//! While no majority agree, a box prefers a clock that has kept the time on which one last did.
+//!
 //! A ping may wait in a socket for any time, and then makes its sender's clock seem slow. So a reading counts only while
 //! its link shows that it is fresh: the link is new, or has carried the echo of something that this box sent lately.
 
@@ -24,6 +26,8 @@ pub struct FleetClock(Mutex<Heard>);
 struct Heard {
     readings: BTreeMap<Seat, Reading>,
     contacts: Option<(Instant, Contacts)>,
+    /// When a majority last agreed, and on what time.
+    agreed: Option<(Instant, Duration)>,
 }
 
 struct Reading {
@@ -53,6 +57,10 @@ fn since_epoch() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+fn are_near(one: Duration, other: Duration) -> bool {
+    one.abs_diff(other) <= CLOCK_TOLERANCE
+}
+
 impl FleetClock {
     pub fn heard(&self, from: Seat, link: Instant, unix_s: u32) {
         let reading = Reading {
@@ -73,6 +81,8 @@ impl FleetClock {
 
     pub fn note_contacts(&self, as_of: Instant, contacts: Contacts) {
         lock(&self.0).contacts = Some((as_of, contacts));
+        // A box with no calls must also know what was agreed.
+        self.now();
     }
 
     /// `None` if no peer's clock can be compared with the host's.
@@ -82,7 +92,7 @@ impl FleetClock {
 }
 
 impl Heard {
-    fn time_of_day(&self, own: Duration, now: Instant) -> Option<TimeOfDay> {
+    fn time_of_day(&mut self, own: Duration, now: Instant) -> Option<TimeOfDay> {
         let (as_of, contacts) = self.contacts.as_ref()?;
         let fresh = |(seat, age): &(Seat, Duration)| {
             let reading = self.readings.get(seat)?;
@@ -93,16 +103,21 @@ impl Heard {
         let mut times = Vec::from_iter(contacts.ages.iter().filter_map(fresh).chain([own]));
         times.sort_unstable();
         let median = times[times.len() / 2];
-        let is_near = |it: &Duration| it.abs_diff(median) <= CLOCK_TOLERANCE;
-        let is_sure = times.iter().copied().filter(is_near).count() >= contacts.majority;
-        let (earlier, later) = match (is_sure, is_near(&own)) {
+        let near = |time| times.iter().copied().filter(move |it| are_near(*it, time));
+        let is_sure = near(median).count() >= contacts.majority;
+        if is_sure {
+            self.agreed = Some((now, median));
+        }
+        let kept = (self.agreed).and_then(|(then, time)| near(time + (now - then)).next_back());
+        let likeliest = kept.unwrap_or(median);
+        let (earlier, later) = match (is_sure, are_near(own, median)) {
             (true, true) => (own, own),
             (true, false) => (median, median),
-            (false, _) => (own.min(median), own.max(median)),
+            (false, _) => (own.min(likeliest), own.max(likeliest)),
         };
         (is_sure || times.len() > 1).then(|| TimeOfDay {
             now: UNIX_EPOCH + later,
-            or_earlier: (later - earlier > CLOCK_TOLERANCE).then(|| UNIX_EPOCH + earlier),
+            or_earlier: (!are_near(earlier, later)).then(|| UNIX_EPOCH + earlier),
             is_sure,
         })
     }
@@ -172,6 +187,41 @@ mod tests {
             assert_eq!(minutes_ahead(&among(peers)).unwrap().0, 0);
             assert!(among(peers).now().unwrap().or_earlier.is_none());
         }
+    }
+
+    /// A box's own clock comes first. A majority has `agreed` on a time that was so far ahead.
+    fn earliest_among(ahead_min: [u32; 3], agreed: Option<u32>) -> u64 {
+        let (mut heard, now) = (Heard::default(), Instant::now());
+        heard.contacts = Some((now, contacts(Duration::ZERO)));
+        let mut read = |ahead_min: [u32; 3]| {
+            let [own, peers @ ..] = ahead_min.map(|it| it * Duration::from_secs(60));
+            let reading = |told| Reading {
+                link: now,
+                told,
+                read_at: own,
+            };
+            heard.readings = (0..).zip(peers.map(reading)).collect();
+            heard.time_of_day(own, now).unwrap()
+        };
+        assert!(agreed.is_none_or(|it| read([it; 3]).is_sure));
+        let time = read(ahead_min);
+        let earliest = time.or_earlier.unwrap_or(time.now);
+        earliest.duration_since(UNIX_EPOCH).unwrap().as_secs() / 60
+    }
+
+    /// See `journal/bugs/unsure-box-serves-the-future.md`.
+    #[tokio::test(start_paused = true)]
+    async fn clocks_that_jump_ahead_are_outweighed_by_one_that_has_kept_the_agreed_time() {
+        for clocks in [[60, 60, 0], [0, 60, 60], [60, 0, 0]] {
+            assert_eq!(earliest_among(clocks, Some(0)), 0);
+        }
+        assert_eq!(earliest_among([60, 60, 0], Some(60)), 60, "one falls back");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn a_box_that_starts_among_fast_clocks_takes_no_token_from_the_future() {
+        assert_eq!(earliest_among([60, 60, 0], None), 0, "known issue");
     }
 
     #[tokio::test(start_paused = true)]

@@ -407,11 +407,6 @@ impl Consensus {
         }
     }
 
-    /// It began this era from a copy, and so was running while the vault was closed.
-    pub fn has_reopened(&self) -> bool {
-        self.node.named_end.is_some()
-    }
-
     pub fn abstains(&self) -> bool {
         self.node.abstains
     }

@@ -40,7 +40,7 @@ impl Ledger {
     }
 
     pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) {
-        // With coarse steps, a host can stop the date by restarting each box before it has earned one.
+        // An expired token can outlive a step. Format 5 must rule as release 0.2.0 does.
         let step = if self.in_force.format < AFTER_0_2_0 {
             DATE_STEP_S
         } else {

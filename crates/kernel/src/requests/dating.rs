@@ -3,13 +3,9 @@
 //! A host cannot serve a caller without showing her token here, and so to the logs. A box takes a token only if its date
 //! has come by the host's clock. So a date from the future needs a false clock, and false tokens for several accounts.
 //!
-//! Even then the date rises at most twice as fast as the platform's monotonic clock. So a false one is overtaken by the
-//! true time within as long as the fault lasted. Only the time for which the vault was closed is known to nobody.
+//! No clock limits how fast the date rises: a host could slow that clock, and keep expired tokens alive.
 
-use std::time::Duration;
-
-use super::newest_in_force;
-use crate::base::tuning::{DATE_STEP_S, DATE_WITNESSES};
+use crate::base::tuning::DATE_WITNESSES;
 use crate::context::Context;
 use crate::keys::AccountHash;
 use crate::ledger::dates::Date;
@@ -25,73 +21,26 @@ pub(crate) struct Grant {
     pub is_ticket: bool,
 }
 
+/// The accounts whose tokens had the latest dates, latest first.
 #[derive(Default)]
-pub(super) struct Witnesses {
-    /// The accounts whose tokens had the latest dates, latest first.
-    shown: Vec<(AccountHash, Date)>,
-    believed: Option<Date>,
-    /// When that last rose. `None` if any time may have passed since.
-    rose_at: Option<Duration>,
-    era: u32,
-}
+pub(super) struct Witnesses(Vec<(AccountHash, Date)>);
 
 impl Witnesses {
     pub fn hear(&mut self, cx: &Context, account: AccountHash, date: Date) {
-        match self.shown.iter_mut().find(|(known, _)| *known == account) {
+        match self.0.iter_mut().find(|(known, _)| *known == account) {
             Some((_, known)) if known.seconds < date.seconds => *known = date,
             Some(_) => {}
-            None => self.shown.push((account, date)),
+            None => self.0.push((account, date)),
         }
-        (self.shown).sort_by_key(|(_, it)| std::cmp::Reverse(it.seconds));
-        self.shown.truncate(needed(cx));
+        self.0.sort_by_key(|(_, it)| std::cmp::Reverse(it.seconds));
+        self.0.truncate(needed(cx));
     }
 
-    /// The latest date that a ledger has, or that enough accounts have shown and that can have come by now.
-    /// Call at every tick too.
-    pub fn date(&mut self, cx: &Context, logs: &Logs) -> Option<Date> {
-        let counts = |it: &Date| newest_in_force(logs).charter.issuers.includes(it.issuer);
-        let is_retired = self.believed.take_if(|it| !counts(it)).is_some();
+    /// The latest date that a ledger has, or that enough accounts have shown.
+    pub fn date(&self, cx: &Context, logs: &Logs) -> Option<Date> {
+        let own = self.0.get(needed(cx) - 1).map(|(_, date)| *date);
         let committed = logs.iter().filter_map(|log| log.ledger.date());
-        committed
-            .filter(counts)
-            .for_each(|it| _ = self.believe(cx, it));
-        let era = logs[0].consensus.view().era;
-        let was_closed = std::mem::replace(&mut self.era, era) != era
-            && logs.iter().any(|log| log.consensus.has_reopened());
-        if is_retired || was_closed {
-            self.rose_at = None;
-        }
-        if let Some(&(_, shown)) = self.shown.get(needed(cx) - 1) {
-            let seconds = shown.seconds.min(self.latest_possible(cx));
-            // Dates from the future would otherwise go on pulling, long after the clocks were put right.
-            if self.believe(cx, Date { seconds, ..shown }) && seconds < shown.seconds {
-                self.forget_the_shown();
-            }
-        }
-        self.believed
-    }
-
-    pub fn forget_the_shown(&mut self) {
-        self.shown.clear();
-    }
-
-    /// Says whether the date is news.
-    fn believe(&mut self, cx: &Context, date: Date) -> bool {
-        let is_later = self.believed.is_none_or(|it| it.seconds < date.seconds);
-        if is_later {
-            (self.believed, self.rose_at) = (Some(date), Some(cx.now));
-        }
-        is_later
-    }
-
-    /// A date that lags may catch up, but a quiet time saves little up for that.
-    fn latest_possible(&self, cx: &Context) -> u64 {
-        let Some((date, then)) = self.believed.zip(self.rose_at) else {
-            return u64::MAX;
-        };
-        let passed = cx.now.saturating_sub(then);
-        let gain = passed.min(Duration::from_secs(DATE_STEP_S));
-        date.seconds.saturating_add((passed + gain).as_secs())
+        committed.chain(own).max_by_key(|it| it.seconds)
     }
 }
 

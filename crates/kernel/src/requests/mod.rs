@@ -598,14 +598,13 @@ impl Requests {
     fn end_the_retired(&mut self, cx: &mut Context, logs: &Logs) {
         let in_force = newest_in_force(logs);
         if std::mem::replace(&mut self.serial, in_force.serial()) != in_force.serial() {
-            self.witnesses.forget_the_shown();
+            self.witnesses = Witnesses::default();
             self.give_up(cx, Hint::GaveUp, |request| request.is_retired(in_force));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, logs: &mut Logs) {
         self.end_the_retired(cx, logs);
-        cx.date = self.witnesses.date(cx, logs);
         // The ids are in the order of arrival.
         while let Some(oldest) = self.open.first_entry()
             && cx.is_out_of_patience(PATIENCE_TICKS, oldest.get().since)

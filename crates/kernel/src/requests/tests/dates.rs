@@ -116,7 +116,6 @@ fn tokens_from_the_future_deny_nobody_until_enough_accounts_have_shown_them() {
     bench.cx.situation.charter = context(45).situation.charter;
     for number in 1..=DATE_WITNESSES as u8 {
         assert!(!bench.denies(token_of(4), account()));
-        bench.cx.now += Duration::from_secs(2 * DAY);
         for day in 900..920 {
             bench.denies(token_of(day), AccountHash([number; _]));
         }
@@ -126,38 +125,10 @@ fn tokens_from_the_future_deny_nobody_until_enough_accounts_have_shown_them() {
 
 /// See `journal/bugs/clock-set-back-revives-tokens.md`.
 #[test]
-fn tokens_from_the_future_only_double_the_pace_of_the_date_and_only_while_they_come() {
-    let mut bench = Bench::enrolled();
-    bench.hear_the_date_of(token_of(4));
-    let mut gain_after = |seconds, day| {
-        bench.cx.now += Duration::from_secs(seconds);
-        assert!(!bench.denies(token_of(day), account()));
-        bench.cx.date.unwrap().seconds - 4 * DAY
-    };
-    assert_eq!(gain_after(0, 4), 0);
-    assert_eq!(gain_after(3600, 900), 3660, "a quiet hour saves a minute");
-    (0..59).for_each(|_| _ = gain_after(10, 900));
-    assert_eq!(gain_after(10, 900), 3660 + 2 * 600);
-    assert_eq!(gain_after(7 * DAY, 4), 3660 + 2 * 600);
-}
-
-#[test]
-fn a_box_that_has_had_no_calls_still_knows_how_much_time_may_have_passed() {
-    let mut bench = Bench::enrolled();
-    bench.hear_the_date_of(token_of(4));
-    bench.requests.tick(&mut bench.cx, &mut bench.logs);
-    bench.cx.now += Duration::from_secs(DAY);
-    assert!(!bench.denies(token_of(5), account()));
-    assert!(bench.denies(token_of(4), account()));
-}
-
-/// See `journal/bugs/clock-set-back-revives-tokens.md`.
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_host_that_slows_the_monotonic_clock_keeps_no_token_alive() {
     let mut bench = Bench::enrolled();
     assert!(!bench.denies(token_of(4), account()));
     bench.cx.now += Duration::from_secs(DAY / 4);
     assert!(!bench.denies(token_of(5), account()));
-    assert!(bench.denies(token_of(4), account()), "known issue");
+    assert!(bench.denies(token_of(4), account()));
 }
