@@ -236,8 +236,9 @@ impl Anchor {
         Err(gone)
     }
 
-    pub(super) fn has_lost_its_keeper(&self) -> bool {
-        lock(&self.marks).keeper.check().is_err()
+    /// Has the keeper make the last write, and says whether it did. The marks never rise again.
+    pub(super) fn dismiss_keeper(&self) -> bool {
+        lock(&self.marks).keeper.end()
     }
 
     /// For a keeper that is known to be dead. Only once, since a second write could be torn.

@@ -1,7 +1,7 @@
 //! The *last write*, which makes a TPM's marks exact, and the *keeper*, which makes it.
 //!
 //! The marks rise too often for the TPM, and a file can be put back. So the box tells each rise to the keeper, a second
-//! process, before it acknowledges. Their connection ends when the box does, however that happens, and only then does the
+//! process, before it acknowledges. Their connection ends as the box does, however that happens, and only then does the
 //! keeper give the TPM the last marks. Like a copy in the file, they carry a count, and the next start takes the
 //! counter past it before the marks rise again.
 //!
@@ -107,9 +107,10 @@ impl Keeper {
         }
     }
 
-    fn end(&mut self) {
+    /// Waits for it to end, and says whether it did its work. One that is dying looks alive until then.
+    pub fn end(&mut self) -> bool {
         self.socket = None;
-        self.process.wait().ok();
+        self.process.wait().is_ok_and(|status| status.success())
     }
 }
 

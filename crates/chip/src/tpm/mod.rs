@@ -197,13 +197,13 @@ impl TpmHandle {
 
     /// Takes the bus for good. OpenSSL frees its state as the process exits, and a command under way would crash it.
     ///
-    /// The keeper may have died since the box last looked, so this makes the last write if it has.
+    /// It waits for the keeper's last write, and makes that itself if the keeper dies first.
     pub fn leave(self: Arc<Self>, patience: Duration) {
         let (taken, is_taken) = mpsc::channel();
         let leaving = std::thread::spawn(move || {
             let mut tpm = ManuallyDrop::new(lock(&self.bus.tpm));
             // A keeper or a sync that is stuck holds this up, so it too has only the patience.
-            let orphaned = self.anchor.get().filter(|it| it.has_lost_its_keeper());
+            let orphaned = self.anchor.get().filter(|it| !it.dismiss_keeper());
             taken.send(()).ok();
             if let Some(anchor) = orphaned {
                 // The next start reports a failure, as it does the keeper's.

@@ -7,16 +7,20 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
-/// A box's children are its machine's power supply and its keeper.
-fn keeper_of(one: &LocalBox) -> Pid {
-    let is_keeper = |pid: &i32| {
+/// The process whose command line and status have these words.
+fn process_with(argument: &str, status: &str) -> Pid {
+    let is_it = |pid: &i32| {
         let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
-        read("cmdline").contains("--keep-marks")
-            && read("status").contains(&format!("PPid:\t{}\n", one.pid()))
+        read("cmdline").contains(argument) && read("status").contains(status)
     };
     let names = fs::read_dir("/proc").unwrap().flatten();
     let mut pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
-    Pid::from_raw(pids.find(is_keeper).unwrap()).unwrap()
+    Pid::from_raw(pids.find(is_it).unwrap()).unwrap()
+}
+
+/// A box's children are its machine's power supply and its keeper.
+fn keeper_of(one: &LocalBox) -> Pid {
+    process_with("--keep-marks", &format!("PPid:\t{}\n", one.pid()))
 }
 
 async fn all_stop(rig: &Rig) {
@@ -151,9 +155,7 @@ async fn a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_wri
         kill_process(keeper, Signal::KILL).unwrap();
         // Too brief a wait for the box to notice, as a rule.
         let status = format!("/proc/{}/status", keeper.as_raw_nonzero());
-        // Its first thread is a zombie before the one that logs has gone.
-        let is_dying = |it: String| !it.contains("zombie") || !it.contains("Threads:\t1\n");
-        while fs::read_to_string(&status).is_ok_and(is_dying) {
+        while fs::read_to_string(&status).is_ok_and(|it| !it.contains("zombie")) {
             std::thread::yield_now();
         }
         kill_process(Pid::from_raw(one.pid() as i32).unwrap(), Signal::INT).unwrap();
@@ -163,6 +165,25 @@ async fn a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_wri
     let found = statuses(&rig.layout().admins()).await;
     let recalls = Vec::from_iter(found.iter().map(|status| status.recall));
     assert_eq!(recalls, [Recall::Exact; 5]);
+}
+
+/// See `journal/bugs/stop-misses-a-dead-keeper.md`. The TPM is paused, so that the keeper cannot write first.
+#[tokio::test]
+async fn a_box_whose_keeper_dies_as_it_stops_makes_the_last_write_too() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let (one, keeper) = (&rig.boxes()[4], keeper_of(&rig.boxes()[4]));
+    let state = format!("dir={}/tpm", rig.folder().home(4).display());
+    let tpm = process_with(&state, "swtpm");
+    kill_process(tpm, Signal::STOP).unwrap();
+    kill_process(Pid::from_raw(one.pid() as i32).unwrap(), Signal::INT).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    kill_process(keeper, Signal::KILL).unwrap();
+    kill_process(tpm, Signal::CONT).ok();
+    eventually("it has stopped", async || !one.is_alive()).await;
+    one.restart().unwrap();
+    let found = statuses(std::slice::from_ref(&one.admin)).await;
+    assert_eq!(found[0].recall, Recall::Exact);
 }
 
 #[tokio::test]
