@@ -431,6 +431,16 @@ impl Member {
         known.filter(|it| it.formats.includes(format)).count() >= charter.majority()
     }
 
+    /// The seats whose TPMs may approve no release that knows the format, since no hello has shown this box one.
+    /// A TPM learns of a new release only through its old one, with which no box links after the switch.
+    pub fn tpms_that_may_lack(&self, vault: &Vault<impl Host>, format: u16) -> Vec<Seat> {
+        let (peers, in_force) = (lock(&self.credentials.peers), vault.in_force());
+        let knows = |seat| matches!(peers.get(&seat), Some(Ok(it)) if it.formats.includes(format));
+        (in_force.keyholders().map(|(seat, _)| seat))
+            .filter(|seat| in_force.charter.tpm.is_some() && *seat != self.seat() && !knows(*seat))
+            .collect()
+    }
+
     /// The time of day is the host's word, since an attacker has every clock. No count depends on it.
     pub fn unseal_all(&self, now: SystemTime, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
         let ((in_force, era), pace) = (self.known(), *lock(&self.pace));

@@ -170,13 +170,26 @@ impl Admin {
                 "the amendment retires the release that this box runs; upgrade the boxes first";
             return Err(Problem(BAD_REQUEST, why.into()));
         }
-        if let Provision::Format { format } = signed.order.change
-            && !(self.with(move |member, vault| member.majority_knows(vault, format))).await?
-        {
+        if let Provision::Format { format } = signed.order.change {
+            self.check_readers(format).await?;
+        }
+        taken(self.with(|_, vault| vault.amend(*signed)).await?)
+    }
+
+    async fn check_readers(&self, format: u16) -> Result<(), Problem> {
+        if !(self.with(move |member, vault| member.majority_knows(vault, format))).await? {
             let why = format!("too few boxes know format {format}; upgrade the boxes first");
             return Err(Problem(BAD_REQUEST, why));
         }
-        taken(self.with(|_, vault| vault.amend(*signed)).await?)
+        let seats = (self.with(move |it, vault| it.tpms_that_may_lack(vault, format))).await?;
+        if !seats.is_empty() {
+            let why = format!(
+                "seats {seats:?} have not shown that they know format {format}, and a TPM that has missed the upgrade \
+                 could never return; start and upgrade those boxes, or give their seats new chips"
+            );
+            return Err(Problem(BAD_REQUEST, why));
+        }
+        Ok(())
     }
 
     async fn found(&self, signed: Signed<Charter>) -> Result<Page, Problem> {

@@ -498,31 +498,6 @@ mod tests {
 
     /// See `journal/bugs/tpm-misses-an-upgrade.md`.
     #[test]
-    fn no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade() {
-        use hushvault_kernel::releases::{Approvals, TpmTerms};
-        let mut in_force = InForce::at_founding(FLEET, five_seats());
-        let approvals = Approvals {
-            least_version: 1,
-            releases: Vec::new(),
-        };
-        for tpm in [
-            None,
-            Some(TpmTerms {
-                makers: Vec::new(),
-                approvals,
-            }),
-        ] {
-            in_force.charter.tpm = tpm;
-            let silent = || crate::ceremony::formats::Readers::of(6, &in_force, std::iter::empty());
-            let why = silent().check(&silent()).unwrap_err().to_string();
-            assert_eq!(
-                why.contains("could never return"),
-                in_force.charter.tpm.is_some()
-            );
-        }
-    }
-
-    #[test]
     fn a_minority_that_was_walked_far_ahead_is_not_followed() {
         let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
         (statuses[0].era, statuses[1].era) = (u32::MAX, 2 + FOLLOWED_ERAS);

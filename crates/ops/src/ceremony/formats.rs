@@ -54,21 +54,13 @@ impl<'a> Readers<'a> {
         })
     }
 
-    /// Just before the order is submitted, since boxes may have gone back meanwhile. A stand-in that is down holds nothing
-    /// up. But a TPM learns of a new release only through its old one, with which no box would link any more.
-    pub fn check(self, at_the_proposal: &Self) -> Result<()> {
-        let (format, mut unproven) = (self.format, self.unready());
-        unproven.retain(|seat| at_the_proposal.unready().contains(seat));
+    /// Just before the order is submitted, since boxes may have gone back meanwhile. The boxes see to those that are down.
+    pub fn check(self) -> Result<()> {
+        let format = self.format;
         ensure!(
             self.unable.is_empty(),
             "seats {:?} run a release that does not know format {format}; upgrade the boxes first",
             Vec::from_iter(seats(&self.unable))
-        );
-        ensure!(
-            self.in_force.charter.tpm.is_none() || unproven.is_empty(),
-            "seats {:?} do not answer, and a TPM that has missed the upgrade could never return in format {format}; \
-             start and upgrade those boxes, or give their seats new chips",
-            unproven
         );
         let able = Vec::from_iter(self.able.into_iter().map(|it| it.status));
         ensure!(

@@ -329,7 +329,7 @@ impl OrderFile {
             Paper::Former(_) => bail!(FormerReopening::VOID),
             Paper::Amendment(signed) => {
                 let turn = Turn::at(admins);
-                let amended = amend(admins, &turn, signed, &self.witnesses).await;
+                let amended = amend(admins, &turn, signed).await;
                 turn.release().await;
                 amended?;
                 if retires_a_release(&signed.order, &self.status()?.in_force) {
@@ -503,12 +503,7 @@ fn with_advice_on_signers(why: &str) -> String {
 }
 
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
-async fn amend(
-    admins: &Admins,
-    turn: &Turn<'_>,
-    signed: &Signed<Amendment>,
-    shown: &[SignedFile<Report>],
-) -> Result<()> {
+async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
     let mut was_taken = false;
     loop {
@@ -541,7 +536,7 @@ async fn amend(
             }
             None => {
                 if !was_taken {
-                    check_upgraded(admins, &signed.order, &in_force, shown).await?;
+                    check_upgraded(admins, &signed.order, &in_force).await?;
                 }
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
@@ -580,21 +575,12 @@ fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
 }
 
 /// Any box that runs a release which stays can take the amendment, and the others stop as soon as it commits.
-async fn check_upgraded(
-    admins: &Admins,
-    amendment: &Amendment,
-    in_force: &InForce,
-    shown: &[SignedFile<Report>],
-) -> Result<()> {
+async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InForce) -> Result<()> {
     let next = match &amendment.change {
         Provision::Releases(next) if retires_a_release(amendment, in_force) => next,
         Provision::Format { format } => {
             let reports = admins.signed_reports(None).await.into_iter();
-            let shown = shown
-                .iter()
-                .filter_map(|it| genuine_report(it, in_force.fleet));
-            return Readers::of(*format, in_force, reports.map(|(_, it)| it))
-                .check(&Readers::of(*format, in_force, shown));
+            return Readers::of(*format, in_force, reports.map(|(_, it)| it)).check();
         }
         _ => return Ok(()),
     };

@@ -2,6 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use hushvault_kernel::amendment::{Amendment, Provision};
+use hushvault_kernel::charter::Charter;
+use hushvault_lab::local::wait_until_ready;
 use hushvault_ops::ceremony::KeyKind;
 
 use super::*;
@@ -19,6 +22,10 @@ fn altered(rig: &Rig) -> (PathBuf, String) {
         "!",
     );
     (path, say(rig, "tpm measure altered"))
+}
+
+async fn all_ready(boxes: &[LocalBox]) {
+    wait_until_ready(boxes, PATIENCE).await.unwrap();
 }
 
 async fn upgrade(rig: &Rig, boxes: &[LocalBox], program: &Path) {
@@ -123,6 +130,43 @@ async fn a_retirement_halfway_through_an_upgrade_does_not_close_the_vault() {
     stdout_of(submit(&rig, &files));
 }
 
+/// See `journal/bugs/tpm-misses-an-upgrade.md`. The order goes straight to the boxes, past any check of a tool.
+#[tokio::test]
+#[ignore = "slow"]
+async fn no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade() {
+    let rig = Rig::with_charter(|it| Charter { format: 5, ..it }).await;
+    let (others, last) = (&rig.boxes()[..4], &rig.boxes()[4]);
+    last.kill();
+    for one in others {
+        one.restart().unwrap();
+        all_ready(others).await;
+    }
+    let in_force = rig.folder().in_force().await.unwrap();
+    let switch = Amendment {
+        fleet: in_force.fleet,
+        serial: in_force.serial() + 1,
+        nonce: 0,
+        change: Provision::Format { format: 6 },
+    };
+    let switch = sign(switch, &rig.folder().custodians().unwrap());
+    let why = "seats [4] have not shown that they know format 6";
+    for one in others {
+        let refusal = one.admin.amendment(&switch).await.unwrap_err();
+        assert_says(&refusal.to_string(), why);
+    }
+    let files = signed(&rig, "order", "format --to 6", &FOUNDERS);
+    assert_fails(&submit(&rig, &files), why);
+
+    // Once it has run the new release, it holds nothing up.
+    last.restart().unwrap();
+    rig.all_seated().await;
+    last.kill();
+    all_ready(others).await;
+    stdout_of(submit(&rig, &files));
+    last.restart().unwrap();
+    rig.all_seated().await;
+}
+
 /// No report shows whether such a chip has had the secrets.
 #[tokio::test]
 #[ignore = "slow"]
@@ -190,6 +234,37 @@ async fn that_box_gets_no_later_epochs_key_until_its_tpm_has_dropped_the_release
     last.restart().unwrap();
     assert_stops_saying(last, "have retired this release").await;
     assert_eq!(keys(), before);
+    tpm::install(rig.folder(), 4, &program).unwrap();
+    last.restart().unwrap();
+    rig.all_seated().await;
+    rig.people().recover(0..5, 10, Some(4));
+}
+
+/// It can join no log before it has the new epoch's key. See `journal/bugs/former-custodians-approve-a-release.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_box_that_was_off_during_both_orders_of_an_upgrade_learns_of_them_and_returns() {
+    use crate::hostile::epochs::{erased_below, rotate, small_fleet};
+    let rig = small_fleet().await;
+    let (others, last) = (&rig.boxes()[..4], &rig.boxes()[4]);
+    let (first, (program, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
+    rig.people().enroll(0..5);
+    last.kill();
+    let both = format!("releases --release 1:{first} --release 2:{second}");
+    stdout_of(order(&rig, &both, &FOUNDERS));
+    for one in others {
+        let follows = async || one.log().contains("now unseals");
+        eventually("the TPM follows", follows).await;
+        tpm::install(rig.folder(), one.number, &program).unwrap();
+        one.restart().unwrap();
+        all_ready(others).await;
+    }
+    let retired = order(&rig, &format!("releases --release 2:{second}"), &FOUNDERS);
+    assert_fails(&retired, "seats [4] have not signed");
+    erased_below(others, rotate(&rig).await).await;
+
+    last.restart().unwrap();
+    assert_stops_saying(last, "have retired this release").await;
     tpm::install(rig.folder(), 4, &program).unwrap();
     last.restart().unwrap();
     rig.all_seated().await;
