@@ -364,9 +364,9 @@ impl Display for Words<'_, Statement> {
             )?;
         }
         writeln!(f, "Last reopened in era {}.", status.era)?;
+        let count = status.inexact_reopenings;
+        writeln!(f, "Reopenings that gave up exactness: {count}")?;
         if charter.tpm.is_some() {
-            let count = status.inexact_reopenings;
-            writeln!(f, "Reopenings that gave up exactness: {count}")?;
             let permit = in_force.permit;
             writeln!(f, "Reopenings under the standing permit: {}", permit.uses)?;
             match permit.is_granted {

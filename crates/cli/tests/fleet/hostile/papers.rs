@@ -117,3 +117,15 @@ async fn a_test_fleets_statement_vouches_for_nothing_with_the_mark_or_without() 
         assert_fails(&verify(&rig, json!(file).to_string()), "test fleet");
     }
 }
+
+/// See `journal/bugs/statement-hides-an-inexact-reopening.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn the_statement_of_stand_ins_counts_a_reopening_that_gave_up_exactness() {
+    use crate::custodians::{assert_says, power_cut, statement};
+    let rig = Rig::on_files().await;
+    power_cut(&rig).await;
+    force_order(&rig, true).await;
+    rig.all_seated().await;
+    assert_says(&statement(&rig, 0), "gave up exactness: 1");
+}
