@@ -39,7 +39,7 @@ impl Fleets {
         self.new.folder().amend(order).await.unwrap();
     }
 
-    fn phone(&self, person: usize) -> Account {
+    pub fn phone(&self, person: usize) -> Account {
         self.phone_with(person, PATIENCE, |_| ())
     }
 
@@ -127,7 +127,7 @@ fn as_predecessor(rig: &Rig) -> Predecessor {
     }
 }
 
-fn typed(person: usize) -> Password {
+pub fn typed(person: usize) -> Password {
     Password::new(&password(person))
 }
 

@@ -131,6 +131,11 @@ async fn force_order(rig: &Rig, inexact: bool) -> usize {
         inexact,
         ..reckless_order(rig, &statuses(&admins).await)
     };
+    force(rig, order).await
+}
+
+async fn force(rig: &Rig, order: Reopening) -> usize {
+    let (admins, inexact) = (rig.layout().admins(), order.inexact);
     let signed = sign(order, &rig.folder().ceremony().unwrap().custodians);
     // A box whose chip is past all the copies of an inexact order refuses it at once.
     let mut lapsed = Vec::new();

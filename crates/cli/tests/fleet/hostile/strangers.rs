@@ -531,3 +531,19 @@ async fn a_box_that_was_built_with_lab_neither_founds_a_production_fleet_nor_run
     let refused = run(hushvault_box(["--config"]).arg(fleet.folder.config(1)), "");
     assert_fails(&refused, "built with `lab`");
 }
+
+/// See `journal/bugs/lab-box-in-a-real-fleet.md`. The charter is one that release 0.2.0 made for real keys.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_box_that_was_built_with_lab_serves_no_real_fleet_of_an_earlier_release() {
+    let rig = Rig::on_files_with(|it| hushvault_kernel::charter::Charter {
+        format: 5,
+        stretching: Stretching::STANDARD,
+        production: false,
+        ..it
+    })
+    .await;
+    let serves = rig.boxes()[0].status().await.is_ok_and(|it| it.ready);
+    assert!(!serves, "known issue: its charter has no mark");
+}

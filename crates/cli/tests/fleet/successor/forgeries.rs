@@ -230,3 +230,19 @@ async fn an_unsigned_notice_ends_a_copy_only_with_a_token_that_may_delete() {
     fleets.count([0, 0, 0]).await;
     assert_spent(new, Budget::Deletions, 1).await;
 }
+
+/// See journal/bugs/no-notice-from-0.2.0.md.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_sign_in_ends_its_outdated_copy_though_the_old_fleet_signs_no_notice() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    park_a_copy(fleets).await;
+    let sign_in = within(new, "enroll recover change erase reset move");
+    let token = sign_in.parse::<Credentials>().unwrap().token;
+    let (from, notice) = (as_predecessor(old), Notice::unsigned(2));
+    let answer = answer_to(new, token, Move::Tell { from, notice }).await;
+    let is_refused = matches!(answer, Answer::Invalid(Objection::Voucher));
+    assert!(!is_refused, "known issue: a thief could send the same");
+    fleets.count([0, 0, 0]).await;
+}

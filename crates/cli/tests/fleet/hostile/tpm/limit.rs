@@ -60,6 +60,17 @@ async fn an_order_that_gives_up_exactness_unlocks_no_account() {
     );
 }
 
+/// Or anyone with tokens could wear the chips out. See `journal/bugs/giving-up-exactness.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn wrong_guesses_cost_a_tpm_no_write() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..2);
+    let before = writes(&rig).await;
+    (0..2).for_each(|person| rig.people().lock(person));
+    assert_eq!(writes(&rig).await - before, 0);
+}
+
 /// This is weaker than promises 1, 3 and 5.
 #[tokio::test]
 async fn the_limit_an_order_that_gives_up_exactness_undoes_all_since_the_last_advance() {
@@ -253,8 +264,6 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     people.mistype(0..1, 9);
 
     black_out(&rig, &boxes[..2]);
-    // Or the order could rest on a last entry that only those two have.
-    let_time_pass(&boxes[2], 3).await;
     boxes.iter().for_each(LocalBox::kill);
     (0..2)
         .for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
@@ -263,7 +272,14 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     let at_founding = Vec::from_iter(boxes.iter().map(acceptances));
     // A box that has joined the new era looks like one that accepted, so these two are kept out until the count.
     (0..2).for_each(|number| rig.cut(number).unwrap());
-    assert_eq!(force_reopening(&rig).await, 3);
+    // An order waits for the copies that it names, and those two may alone have a last, uncommitted entry.
+    let found = statuses(&rig.layout().admins()).await;
+    let reopening = Reopening {
+        inexact: true,
+        copies: reckless_order(&rig, &found[2..]).copies,
+        ..reckless_order(&rig, &found)
+    };
+    assert_eq!(force(&rig, reopening).await, 3);
     (0..2).for_each(|number| rig.heal(number).unwrap());
     rig.all_seated().await;
     for one in &boxes[..2] {

@@ -5,6 +5,7 @@ mod endings;
 mod exploiter;
 mod founding;
 mod limit;
+mod moves;
 mod permit;
 mod releases;
 mod slow;
@@ -102,4 +103,10 @@ fn gives_its_root(emulator: &Emulator) -> bool {
                     .success()
             })
         })
+}
+
+/// How often box 0 has written its TPM, once it has had time to count.
+async fn writes(rig: &Rig) -> u64 {
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    metric(&rig.boxes()[0].admin, "tpm_writes").await
 }
