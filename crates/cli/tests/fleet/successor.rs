@@ -376,6 +376,31 @@ async fn a_name_keeps_its_count_though_neither_the_app_nor_the_custodians_name_i
     );
 }
 
+/// See journal/bugs/prepared-app-hears-no-account.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn an_old_app_that_was_prepared_before_a_move_hears_that_the_account_has_moved() {
+    let fleets @ Fleets { old, .. } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    let mut apps = [0, 1].map(|number| old.phone(0, old.token(0), number));
+    for app in &mut apps {
+        app.on_receipt(|_| ());
+        app.prepare().await;
+    }
+    let moved = fleets.phone(0).move_to_successor(typed(0)).await;
+    assert_is(moved, "active", 10);
+    for outcome in [
+        apps[0].recover(typed(0)).await,
+        apps[1].erase(typed(0)).await,
+    ] {
+        assert_eq!(
+            outcome.to_json()["reason"],
+            Objection::Moved.to_string(),
+            "{outcome}"
+        );
+    }
+}
+
 /// See journal/bugs/successor-is-rolled-back.md.
 #[tokio::test]
 #[ignore = "slow"]

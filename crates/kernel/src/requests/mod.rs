@@ -543,6 +543,10 @@ impl Requests {
                 scene.logs[lane].proposer.barrier(Some(request_id));
                 Next::Await(lane)
             }
+            // An app that knows of no successor must not tell the person that there is no backup.
+            Next::Decide(Decision::Answer(wire::Answer::NoAccount)) if scene.head.has_left() => {
+                moving::gone(&scene.head).into()
+            }
             Next::Decide(Decision::Answer(wire::Answer::Wrong { .. }))
                 if let Some(memo) = request.retyped =>
             {
