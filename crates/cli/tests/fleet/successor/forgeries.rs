@@ -188,14 +188,18 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
 }
 
 /// As the move of person 0's first record does.
-pub async fn park_a_copy(Fleets { old, new }: &Fleets) {
+pub async fn park_a_copy(fleets: &Fleets) {
+    park_a_copy_under(typed(0), fleets).await;
+}
+
+async fn park_a_copy_under(password: Password, Fleets { old, new }: &Fleets) {
     let pepper = new.credentials(0).pepper;
     let binding = Binding {
         fleet: new.folder().fleet_file().unwrap().fleet,
         account: account(0),
     };
     let (from, key, cost) = (as_predecessor(old), key_of(0), Stretching::CHEAP);
-    let stretched = typed(0).stretch(&binding.fleet, &account(0), pepper.as_ref(), cost);
+    let stretched = password.stretch(&binding.fleet, &account(0), pepper.as_ref(), cost);
     let check = Checks::new(pepper.as_ref(), &binding).of(Spelling::Folded);
     let park = Move::Park {
         id: key.parking_id(&binding, 1),
@@ -245,4 +249,17 @@ async fn a_sign_in_ends_its_outdated_copy_though_the_old_fleet_signs_no_notice()
     let is_refused = matches!(answer, Answer::Invalid(Objection::Voucher));
     assert!(!is_refused, "known issue: a thief could send the same");
     fleets.count([0, 0, 0]).await;
+}
+
+/// See journal/bugs/stale-copy-arrives.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_same_version() {
+    let fleets = &Fleets::start().await;
+    fleets.old.people().enroll(0..1);
+    park_a_copy_under(typed(1), fleets).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let mut phone = fleets.phone(0);
+    assert_is(phone.move_to_successor(typed(0)).await, "active", 10);
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
 }
