@@ -15,7 +15,7 @@ An independent review found this bug.
 The floor is one for all issuers, or an issuer that has stopped signing would keep its old tokens alive. But each date counts only while the issuer that signed it is in force.
 
 A box takes a token only if its date has come by the host's clock. So with sound clocks no mistake of an issuer puts the floor in the future, and a host cannot raise it without the issuer's signatures.
-It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. Until the next fix, everyone was then denied as `expired` until that date came, or the custodians replaced that issuer's key.
+It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. Everyone is then denied as `expired` until that date comes, or the custodians replace that issuer's key.
 
 **What is left.** The floor lags. With `nbf`, as the example services now set it, it lags by `nbf`'s own margin and a minute, and a ticket adds its ten minutes. In a quiet fleet add the time that one box takes to see 16 accounts, which it forgets at a restart or an amendment. Without, a token can last until the fleet serves tokens that end 24 hours after it,
 since nothing that the issuer signed says that it is later. Hosts that let no newer token reach a log stop its time, and serve nobody there. No fix exists for that: to the boxes, such a run is the same as one in which the time has not passed.
@@ -29,20 +29,29 @@ A box that lags can still open an exchange, which changes nothing.
 That needs the log's date to rise while the batch is on its way, at most once for each minute, and the box then ends that request and proposes the others again. A request that may have been counted gets a hint, and never `denied`.
 No command that rests on a token reaches a batch without its expiry. It corrected what this file said of restarts, of quiet fleets and of false dates.
 
-**False dates, mended.** An independent review objected that one such accident denies everyone. The date that a box believes now rises at most twice as fast as the platform's monotonic clock, and a quiet time saves up only a minute.
-So it gets no further ahead than the fault lasted, and a minute, and the true time then overtakes it. In format 6 a log keeps the date to the second. With format 5's steps of a minute, hosts can stop it by giving calls only to boxes that started in the last 30 s.
-For that reason we first left format 5 unpaced. An independent tester then had its date poisoned by one fast clock of two, which is the likelier harm.
+## False dates: a fix that was undone
+
+An independent review objected that one such accident denies everyone. In `13b98f79` and `8e965a28` the date rose at most twice as fast as the monotonic clock, so the true time soon overtook a false one.
+A second review saw that a host which slows that clock then keeps expired tokens alive with no bound, while it serves newer ones. Release 0.2.0 did not allow that.
 
 We dropped two other ways. If the host could cap a token's date by its peers' clocks, a hostile one would cap every date. If fresh tokens could lower the date, a host would replay old ones.
 
-**Cost.** A date that lags catches up by only a second each second, and a minute each time that it rises. A host that slows the monotonic clock to less than half makes it lag.
-The first date after a founding, a reopening or its issuer's retirement may still jump, since nobody knows how long a vault was closed.
+**No rule does both jobs.** The attacker has every host, so every clock, and chooses the order of calls. Compare two runs, in each of which the boxes serve tokens of Monday, then tokens of Wednesday, and then see an unused token of Monday.
 
-**Tests.** `everyone_is_served_after_all_clocks_and_tokens_were_a_day_ahead`, `a_token_that_is_dated_ahead_gets_no_other_denied` and `tokens_from_the_future_only_double_the_pace_of_the_date_and_only_while_they_come`.
-`tokens_from_the_future_deny_nobody_until_enough_accounts_have_shown_them` now lets time pass, so that it still tests the count of accounts.
+- In A it is still Monday. The issuer's clock and the hosts' ran ahead, and have been put right. The token must be served.
+- In B it is Wednesday. The hosts kept the token, and have set their clocks back. It must be denied.
 
-**A limit: 30 s.** In a busy fleet the floor lagged by 90 s, and now lags by the 30 s that an issuer's clock may be ahead. A token that was signed by such a clock, beside a box with a right one, looks just like a right token beside a box that is set 30 s back.
+The hosts in B can give every clock the readings that it had in A, so the boxes get the same bytes. To refuse Wednesday's tokens until a monotonic clock agrees is no way out: a host can speed that clock up, and honest machines that were frozen for two days would serve nobody for two more.
+Only a token that carried a fresh number from a box could tell the runs apart, and the account service does not talk to the vault.
+
+**So we took the pacing out.** With it, hosts alone could delete or lock an account with any old token, and that key is gone. Without it, a false date needs the issuer's signatures as well as false clocks, loses nothing, and ends with one order.
+One fast clock of two had been enough for that. [The host now guards against it.](unsure-box-serves-the-future.md) In format 6 a log still keeps the date to the second.
+
+**Cost.** The false date is back, as in 0.2.0.
+
+**Tests.** `a_host_that_slows_the_monotonic_clock_keeps_no_token_alive` was an expected failure, and passes. `everyone_is_served_after_all_clocks_and_tokens_were_a_day_ahead` and `a_token_that_is_dated_ahead_gets_no_other_denied` are expected to fail. Two tests of the pacing itself went with it.
+
+## A limit of 30 s
+
+In a busy fleet the floor lagged by 90 s, and now lags by the 30 s that an issuer's clock may be ahead. A token that was signed by such a clock, beside a box with a right one, looks just like a right token beside a box that is set 30 s back.
 To deny more would deny valid tokens in the first case. `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_only_just_expired` is expected to fail.
-
-**Open, and new with the pacing.** An independent review noted that the lag which a slowed monotonic clock causes has no bound, though newer tokens are served. Release 0.2.0 did not trust that clock here.
-To a box, such a run looks just like tokens from the future. `a_host_that_slows_the_monotonic_clock_keeps_no_token_alive` is expected to fail.

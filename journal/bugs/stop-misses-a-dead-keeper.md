@@ -13,3 +13,15 @@ An independent tester found this bug.
 
 **Review.** A second independent tester found that the fix had brought a bug: a box whose keeper was paused never ended, since that last look waited with no limit. It now has the same patience as the wait for the TPM: `a_box_whose_keeper_is_stuck_stops_when_it_is_told_to`.
 A third tester saw that box end in 4.5 s, and one with a hung TPM too. By reading, the last write itself still has no limit.
+
+## A keeper that is still dying
+
+**How it showed.** The first test above failed now and then, and was given a longer wait.
+
+**Cause.** A killed process cannot be reaped until its last thread has gone. Until then the box's last look found the keeper alive.
+
+**Fix.** A box that stops closes its line to the keeper, and waits up to half a second for it to end. Unless the keeper says that it succeeded, the box writes. That also covers a keeper that dies in mid-write.
+
+**Cost.** A stop takes as long as the keeper's write, up to that half second.
+
+**Test.** `a_box_whose_keeper_dies_as_it_stops_makes_the_last_write_too`. The first test has its old timing back.

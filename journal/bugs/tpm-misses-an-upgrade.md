@@ -4,8 +4,9 @@
 
 **Cause.** A TPM hears of an approval only from a peer, and on a release that it already approves.
 
-**Fix.** On TPMs, `order submit` switches no format until every chip has signed that it runs a release which knows it, at the proposal or at the submission. To link with the old release just for the approval was dropped: a box would have to lie to it about the format.
+**Fix.** On TPMs, a box takes no switch until every other seat's last hello has shown it a release that knows the format. A box of 0.2.0 takes none to format 6 at all.
+The check was first in `order submit`, where the tool of 0.2.0 went past it. To link with the old release just for the approval was dropped: a box would have to lie to it about the format.
 
-**Cost.** A TPM that is gone for good must be replaced or removed before the switch. The tool of 0.2.0 lacks this check, so submit the switch with the new one.
+**Cost.** A TPM that is gone for good must be replaced or removed before the switch.
 
-**Test.** `no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade`.
+**Test.** `no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade`, which was a test of the tool's check and now runs on processes.
