@@ -369,7 +369,7 @@ An independent review read every change to an existing test, and ran none. It fo
 
 | change | what was lost |
 |---|---|
-| `a_box_without_marks…` on TPMs waits 3 s more | It steers round [a second signing](bugs/second-signing.md), and its failure was not traced. |
+| `a_box_without_marks…` on TPMs waits 3 s more | It steered round [a second signing](bugs/second-signing.md). That has since been traced, and it has its old timing back. |
 | Four expected failures changed as they began to pass | The lossy election and the late hub had searched 1,000 and 2,000 seeds for a failure. Epoch 0 and a locked record had 60 s to go, and have 600. |
 | Four tests expect `refused` for a bad pass, and not `denied` | [That is the fix.](bugs/one-site-denies-an-errand.md) |
 | One slow clock no longer widens a box's doubt of the time | [That fix was undone.](bugs/unsure-box-serves-the-future.md) |

@@ -35,4 +35,5 @@ To the two that were cut off, and to any number of restored machines, that is bi
 - On TPMs a substitute does not help if it restarts again during a ballot, or has a longer copy than the order shows.
 - In mid-upgrade, `submit` can say that too few chips have a say, and the vault then opens all the same. Probably a box of 0.2.0 counts a substitute that a later one does not.
 
-`a_box_without_marks_counts_in_no_reopening_until_it_has_served_again` failed once with no ballot drafted. We took that for this bug, since the test cuts off two boxes that may have the longest copies, but did not trace it. Its set-up now lets the other three commit first.
+`a_box_without_marks_counts_in_no_reopening_until_it_has_served_again` failed once with no ballot drafted, and was given a longer wait. It cuts off two boxes, and its order named their copies too. With the other three paused for a second before the power cut, those two alone had a last entry, and it failed in three runs of three. So it met this bug.
+It has its old timing back, and its order names the copies of the three. With the same pause it then passed three of three.

@@ -8,6 +8,7 @@ use hushvault_protocol::{EnrollmentId, Version};
 
 use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
+use crate::base::tuning::MOVE_RETRIES_S;
 use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{Lineage, TryId};
 use crate::ledger::command::Command;
@@ -47,9 +48,6 @@ pub(crate) enum Asked {
 pub(crate) struct Mover(u64, [u8; 6]);
 
 impl Mover {
-    /// What one token parks within so many seconds is one move, with its retries.
-    const RETRIES_S: u64 = 30;
-
     pub fn id(expiry: u64, token: Fingerprint) -> EnrollmentId {
         let mut id = (u128::from(expiry) << 48).to_be_bytes();
         id[10..].copy_from_slice(&token.0);
@@ -68,7 +66,7 @@ impl Mover {
     }
 
     fn follows(&self, other: &Self) -> bool {
-        self > other && (self.1 != other.1 || self.0 - other.0 > Self::RETRIES_S)
+        self > other && (self.1 != other.1 || self.0 - other.0 > MOVE_RETRIES_S)
     }
 }
 
