@@ -196,7 +196,7 @@ impl Target for Overwrites {
                 "the buffer has changed {file}, which is not the store's"
             );
         }
-        left == files
+        files.iter().any(|it| disk.whole(it) != sound.whole(it))
     }
 }
 
