@@ -98,6 +98,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md)
 - [A repeated typo heard the count of a fleet that the account had left](old-fleets-count.md)
 - [A rollback of the successor loses a key that had moved](successor-is-rolled-back.md) \*
+- [A move brought an abandoned copy into force](stale-copy-arrives.md)
+- [A prepared app heard `no_account` for an account that had moved](prepared-app-hears-no-account.md)
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
 - [A write that the tenth guess had overtaken was acknowledged](early-answer-after-a-lock.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
@@ -256,7 +258,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Marks that were torn under 0.2.0 kept a later release closed](torn-marks-of-0.2.0.md) \*
 - [Former custodians could still approve a release](former-custodians-approve-a-release.md) \*
 - [A box that had rested its TPM never came back](rested-tpm-never-returns.md)
-- [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md) \*
+- [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md)
+- [The statement of stand-ins hid a reopening that gave up exactness](statement-hides-an-inexact-reopening.md)
 - [The standing permit was spent though the vault never closed](permit-is-spent-early.md)
 
 ## A majority that did not serve
