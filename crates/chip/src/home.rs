@@ -5,6 +5,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -13,8 +14,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Home {
     machine: [u8; 32],
     path: [u8; 32],
-    /// Its volume's number, and its inode's.
-    file: (u64, u64),
+    /// Its volume's number, its inode's, and its birth, since both numbers are reused.
+    file: (u64, u64, Option<SystemTime>),
 }
 
 impl Home {
@@ -28,7 +29,7 @@ impl Home {
         Ok(Self {
             machine: digest(&machine),
             path: digest(fs::canonicalize(file)?.as_os_str().as_encoded_bytes()),
-            file: (metadata.dev(), metadata.ino()),
+            file: (metadata.dev(), metadata.ino(), metadata.created().ok()),
         })
     }
 
@@ -63,6 +64,21 @@ mod tests {
         assert_eq!(roots.map(|it| fs::metadata(it).unwrap().ino()), [1, 1]);
         let [one, other] = roots.map(|it| Home::of(it).unwrap());
         assert!(!other.is_still(&one));
+    }
+
+    #[test]
+    fn a_later_file_with_the_same_numbers_is_not_at_home() {
+        let [earlier, mut later] = [(); 2].map(|()| {
+            std::thread::sleep(Duration::from_millis(20));
+            Home::of(&TestChip::new(&Factory::generate()).path).unwrap()
+        });
+        (later.file.0, later.file.1) = (earlier.file.0, earlier.file.1);
+        // Not every file system keeps the time of birth.
+        let knows_births = fs::metadata(std::env::temp_dir())
+            .unwrap()
+            .created()
+            .is_ok();
+        assert_eq!(later.is_still(&earlier), !knows_births);
     }
 
     #[test]
