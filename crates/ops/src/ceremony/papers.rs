@@ -10,7 +10,7 @@ use hushvault_kernel::charter::{Charter, PublicKey, Signature};
 use hushvault_kernel::hardware::Recall;
 use hushvault_kernel::order::{Order, OrderError, OrderId, Reopening, Signed, SignedOrder};
 use hushvault_kernel::seating::Target;
-use hushvault_kernel::{Seat, Status};
+use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Format;
@@ -430,13 +430,11 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
             check_latecomers(order, &charter, shown, &heard)?;
         }
         let logs = statuses.iter().flat_map(|status| &status.logs);
-        let mut objections = logs.filter_map(|log| log.objection.as_ref());
-        if let Some(objection) = objections.find(|it| it.order == Some(OrderId::of(order.digest())))
-        {
-            bail!(
-                "the vault stays closed: {}",
-                with_advice_on_signers(&objection.why)
-            );
+        let objections = logs.filter_map(|log| log.objection.as_ref());
+        let objections = objections.filter(|it| it.order == Some(OrderId::of(order.digest())));
+        let mut objections = Vec::from_iter(objections.map(|it| it.why.clone()));
+        if let Some(why) = objections.iter().find(|why| stops_every_ballot(why)) {
+            bail!("the vault stays closed: {}", with_advice_on_signers(why));
         }
         let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
         let spent = OrderError::Spent.to_string();
@@ -451,14 +449,17 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
             ensure!(may_serve, "the vault stays closed: {spent}");
         } else {
             // Boxes say best what is wrong with an order of release 0.2.0, and those of that release take it.
-            if serving.is_none() && !order.incarnations.is_empty() {
-                check_lapse(order, &charter, &statuses)?;
-            }
+            let may_lapse = serving.is_none() && !order.incarnations.is_empty();
             was_taken |= answers.iter().any(Result::is_ok);
+            if may_lapse && let Err(why) = check_lapse(order, &charter, &statuses) {
+                ensure!(was_taken && opens_soon(admins, order.era).await, why);
+                return Ok(Submitted::OpenAlready);
+            }
             let why = with_advice_on_signers(&commonest_refusal(&answers));
             ensure!(was_taken, "no box took the order; for example, {why}");
         }
         let refusal = statuses.iter().find_map(|it| it.refused_order.clone());
+        let refusal = objections.pop().or(refusal);
         ensure!(
             began.elapsed() < PATIENCE,
             "the vault is not open yet: {}. Submit the order again once that is mended, or propose another if boxes have started since",
@@ -466,6 +467,28 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
         );
         tokio::time::sleep(GLANCE).await;
     }
+}
+
+/// Another ballot may have other chips, or another box may open the copy.
+fn stops_every_ballot(objection: &str) -> bool {
+    let passing = (0..LOGS).map(OrderError::LedgerAhead);
+    !(passing.chain([OrderError::Uncounted])).any(|it| it.to_string() == objection)
+}
+
+/// Boxes of release 0.2.0 carry an order out whoever has restarted.
+async fn opens_soon(admins: &Admins, era: u32) -> bool {
+    let mut began = Instant::now();
+    while began.elapsed() < WAIT_TO_SERVE
+        && let Ok((statuses, InForce { charter, .. })) = look(admins).await
+    {
+        if serving_era(&charter, &statuses) >= Some(era) {
+            return true;
+        } else if is_catching_up(&charter, &statuses, era) {
+            began = Instant::now();
+        }
+        tokio::time::sleep(GLANCE).await;
+    }
+    false
 }
 
 /// A box that has come up since the signing may know that the others were restored from images.

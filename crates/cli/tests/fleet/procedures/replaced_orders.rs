@@ -6,7 +6,7 @@ use hushvault_lab::ceremony::{OrderFile, Paper};
 use hushvault_ops::operate::{Operator, Restart};
 
 use super::*;
-use crate::custodians::{command, order, signed};
+use crate::custodians::{command, order, power_cut, signed};
 
 /// The order that adds a seat whose machine never comes.
 fn growth(rig: &Rig) -> String {
@@ -136,4 +136,25 @@ fn an_order_of_the_first_release_that_boxes_would_take_is_not_said_to_be_refused
     let chip = hushvault_kernel::charter::PublicKey([7; 32]);
     signed.order.change = Provision::NewChip { seat: 2, chip };
     assert_eq!(file.review().unwrap().warnings, [""; 0]);
+}
+
+/// Boxes of release 0.2.0 would carry the lapsed order out themselves. Here a second one stands in for them.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_lapsed_reopening_is_not_called_a_failure_as_the_vault_opens() {
+    let rig = Rig::on_files().await;
+    power_cut(&rig).await;
+    let lapsed = signed(&rig, "lapsed", "reopen", &FOUNDERS);
+    for one in &rig.boxes()[..3] {
+        one.kill();
+        one.restart().unwrap();
+        eventually("the box answers", async || one.status().await.is_ok()).await;
+    }
+    let good = signed(&rig, "good", "reopen", &FOUNDERS);
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| submit(&rig, &lapsed));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        stdout_of(submit(&rig, &good));
+        assert_says(&stdout_of(waiting.join().unwrap()), "the vault was open");
+    });
 }
