@@ -34,6 +34,10 @@ pub struct Crowd {
     /// Each with the proof of its right password.
     accounts: Vec<(AccountHash, Proof)>,
     arrived: u64,
+    /// What a try's cryptography takes of a box's workers, all together.
+    pub work: Duration,
+    /// Whoever comes back ranks last, as a phone's `open` does after a refusal.
+    pub defers_returns: bool,
     /// When each came who is not yet served.
     waiting: BTreeMap<u64, Duration>,
     /// When each of them tries next, unless an answer comes first.
@@ -52,6 +56,7 @@ pub struct Crowd {
 pub struct Door {
     queue: Shares<u64>,
     inside: BTreeMap<RequestId, u64>,
+    workers_free_at: Duration,
 }
 
 impl Crowd {
@@ -115,8 +120,14 @@ impl World {
                 continue;
             };
             self.crowd.retry_at(person, now + SILENCE);
+            let returns = self.crowd.defers_returns && self.crowd.waiting[&person] < now;
+            let rank = if returns {
+                Rank::Deferred
+            } else {
+                Rank::Opening
+            };
             let queue = &mut self.process(to.machine).door.queue;
-            if let Some((_, refused)) = queue.push(now, 0, Priority::of(Rank::Opening), person) {
+            if let Some((_, refused)) = queue.push(now, 0, Priority::of(rank), person) {
                 self.refuse(refused);
             }
         }
@@ -145,7 +156,12 @@ impl World {
         for (_, person) in self.process(at.machine).door.queue.take_overdue(now) {
             self.refuse(person);
         }
-        while let Some((_, person)) = self.process(at.machine).door.queue.pop(now) {
+        let work = self.crowd.work;
+        while let door = &mut self.process(at.machine).door
+            && door.workers_free_at < now + STEP
+            && let Some((_, person)) = door.queue.pop(now)
+        {
+            door.workers_free_at = door.workers_free_at.max(now) + work;
             self.agenda
                 .after(Duration::ZERO, Happening::Input(at, Input::Try(person)));
         }

@@ -5,6 +5,8 @@
 //! left, so everyone must be served, all the time.
 
 mod crowd;
+#[cfg(test)]
+mod deaths;
 mod processor;
 mod uplink;
 #[cfg(test)]
