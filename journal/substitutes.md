@@ -16,3 +16,9 @@ Two named boxes that were kept cut off could also have saved an order for a late
 Orders, ballots and links keep their bytes. Boxes try a ballot without substitutes first, so that nobody is pinned needlessly. Kernel tests and the simulator cover these rules, and the model does not.
 
 We first kept the pins by the order's era. In the simulator a pinned box then refused a new order for the same era, and it alone had the copy (seed 297, with amendments). They now bind only an order that names all whom the first did. And a ballot that the chip refuses pins nobody (seed 118, on TPMs).
+
+## Pins on TPMs
+
+After three bugs we weighed removing substitutes. That would save about 70 lines of the kernel. But one restart of the box with the freshest copy would again void an order, where 0.2.0 opened. So they stay.
+
+The pins go on TPMs. An era's first entry is below a TPM's floor, so the chips themselves know that an order is spent, as in 0.2.0. On stand-ins they must stay. With clones in two seats of five, one ballot could serve on those and one named box, and the other four named boxes could accept a second.

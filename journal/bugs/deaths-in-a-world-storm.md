@@ -17,6 +17,16 @@ The sites die 2 s into the load, when this map is slow even with no fault. A run
 
 With time to spare, the deaths cost half a second and no call. The other two runs were overloaded before any site died, so they do not show this bug. That fits a lack of CPU, and does not prove it. No fix was tried.
 
+**In the simulator.** It now plays the deaths on 15 boxes, with the shipped timers, the real admission and a fixed cost for each try. This is the longest wait, in seconds, from one seed each:
+
+| the load, of what the nine boxes can do | 80% | 90% | 97% | 100% |
+|---|---|---|---|---|
+| whoever returns after a refusal ranks last, as in the product | 2.8 | 3.0 | 4.1 | 7.1 |
+| they rank with newcomers | 1.9 | 2.0 | 2.0 | 6.6 |
+
+So the backlog of the elections drains only by what the boxes can spare, and those who were refused bear all of it. No wait reached 10 s, but there a try is one call, and a refusal is free.
+We kept the ranks. They are what lets newcomers be served at once after an overload, and at full load the other choice gains little.
+
 **Cost.** Those people try again. The checker found no wrong answer or count.
 
-**Test.** None. Five boxes on one machine [do not show it](../the-storm-on-the-world-map.md). `workloads/storm-and-return.toml` does, in [the rehearsal](../../bench/rehearsal/README.md).
+**Test.** `two_sites_die_and_all_are_served_by_boxes_that_are_just_full` allows 5 s, and is expected to fail. Five real boxes on one machine [do not show it](../the-storm-on-the-world-map.md). `workloads/storm-and-return.toml` does, in [the rehearsal](../../bench/rehearsal/README.md).

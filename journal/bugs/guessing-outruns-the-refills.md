@@ -15,9 +15,9 @@ A separate allowance for accounts' first guesses would make the attack dearer. I
 **Fix.** That argument shows that someone must be refused, and not that everyone must. The last third of each log's allowance is now a reserve for the accounts whose home it is. Each wrong guess closes a fifth of it to that account, so those with the fewest are refused last.
 Erasures and counts that arrive from another fleet are held back likewise. A box decides this before it proposes, from the account's count alone. No ruling changed, so it needs no new format, and the cap is the same. Boxes of 0.2.0 keep no reserve.
 
-To refuse someone with no wrong guess now takes 83 million accounts that have had none, and 23,000 more each second, or 2 billion a day. Each can do that once in its life. With one wrong guess it takes half that rate, and with four a fifth.
+To refuse someone with no wrong guess now takes 83 million accounts that have had none, and 17,000 more each second, or 1.5 billion a day. Each can do that once in its life. With one wrong guess it takes half that rate, and with four a fifth.
 
-**Cost.** Accounts with five or more wrong guesses are refused once two thirds of the allowance are spent, which takes about 3 million accounts, and 1,000 more each second. If the reserve was spent too, they wait up to an hour after the attack for the refills, or for a top-up. A try from the reserve goes to its home log, which may be in another site.
+**Cost.** Accounts with five or more wrong guesses are refused once two thirds of the allowance are spent, which takes about 3 million accounts, and 1,000 more each second. At first they also [waited up to an hour after the attack](reserve-outlasts-the-attack.md). A try from the reserve goes to its home log, which may be in another site.
 
 **Dropped.** With no cap on first guesses, nobody could get them refused, but an insider could try the commonest password on everyone at full speed. A budget for each issuer does nothing for a fleet with one.
 

@@ -45,4 +45,15 @@ A leader that some boxes still hear is replaced up to 1.6 s later. A host that w
 
 **Tests.** `boxes_on_lossy_links_win_no_election` again demands none in its 16 seeds. `boxes_whose_links_have_just_begun_to_stall_win_no_election` has seven other seeds that failed, and `a_box_that_lags_delays_no_election` has the review's case. The tester's scene was not run again.
 
-**What is left.** With the full 20 s of stalls, lossy boxes still won in 3 of 984 further seeds: 360, 428 and 606. Those were not traced. `boxes_on_lossy_links_win_no_election_in_many_more_seeds` is expected to fail, and takes too long for CI.
+**It came back again.** With the full 20 s of stalls, lossy boxes had won in 3 of 984 further seeds. At `0eb9f2e5` they won in 13 of the first 650, and we traced all 13.
+
+| cause | fix | seeds |
+|---|---|---|
+| A poor leader [had come to hand over after 0.7 s](a-reset-among-rivals-timed-out.md). Its heir's own stalls did not show in a grade by then. | It waits 1.5 s again if a link has just stalled. One whose links are only late does not. | 11 |
+| A candidate counted silent boxes in two sites, and left out the silent leader's. | It counts that site too. | 2 |
+
+**Cost.** A leader on stalling links keeps its log 0.8 s longer. If a leader and boxes in two other sites fall silent at once, the election comes 1.6 s later. The rivals' 200 seeds still pass.
+
+**Tests.** `no_box_whose_links_have_just_begun_to_stall_is_handed_a_log`, and seeds 360 and 606 in `boxes_whose_links_have_just_begun_to_stall_win_no_election`.
+
+**What is left.** One of the first 1,000 seeds, 658, still has such a leader. It was one of the eleven. `boxes_on_lossy_links_win_no_election_in_many_more_seeds` is expected to fail, and takes too long for CI.

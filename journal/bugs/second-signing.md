@@ -1,6 +1,6 @@
 # A reopening fails if the only box with the freshest copy dies after the signing
 
-**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended, but for a bare majority of stand-ins, and [two cases on TPMs](../../docs/custodians.md).
+**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended, but for a bare majority of stand-ins, and [one case on TPMs](../../docs/custodians.md).
 
 **How it shows.** An independent review cut the power under load, one box 50 ms after the others. That box died once the order was signed. The other four held every commit, and needed a second signing.
 
@@ -30,10 +30,35 @@ To the two that were cut off, and to any number of restored machines, that is bi
 
 **Tests.** `on_tpms_an_order_for_a_bare_majority_outlasts_a_restart_of_any_one`, `one_restart_does_not_void_an_order_for_a_vault_that_is_half_open`, `substitutes_count_only_on_tpms_beside_most_of_those_named_and_on_the_copies_that_were_shown` and `a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_order`. `on_stand_ins_an_order_for_a_bare_majority_outlasts_a_restart` is expected to fail.
 
-**Also open,** shown on processes and with no test in CI:
-
-- On TPMs a substitute does not help if it restarts again during a ballot, or has a longer copy than the order shows.
-- In mid-upgrade, `submit` can say that too few chips have a say, and the vault then opens all the same. Probably a box of 0.2.0 counts a substitute that a later one does not.
+**A second restart on TPMs** voided the order too, since the others had pinned the first substitute. [They no longer do.](../substitutes.md#pins-on-tpms) The test is `on_tpms_an_order_outlasts_a_substitute_that_restarts_again_during_a_ballot`.
+A substitute with a longer copy than the order shows still does not count, since the vault may have gone on.
 
 `a_box_without_marks_counts_in_no_reopening_until_it_has_served_again` failed once with no ballot drafted, and was given a longer wait. It cuts off two boxes, and its order named their copies too. With the other three paused for a second before the power cut, those two alone had a last entry, and it failed in three runs of three. So it met this bug.
 It has its old timing back, and its order names the copies of the three. With the same pause it then passed three of three.
+
+## `submit` failed, and the vault opened
+
+**How it showed.** An independent tester saw it in mid-upgrade. We reproduced it in two ways, with three boxes of 0.2.0 and two later ones, of which some restarted after the signing.
+
+**Cause.** Boxes of 0.2.0 carry an order out whoever has restarted. `submit` gave up at once when it saw too many restarts, or when a later box objected that too few chips had a say. But that objection is to one ballot, and not to the order.
+
+**Fix.** Only an objection that holds for every ballot ends the wait. After too many restarts, `submit` watches for 5 s whether the vault opens. Both cases then succeeded on real processes.
+
+**Cost.** Those two errors come 60 s and 5 s later.
+
+**Test.** `a_lapsed_reopening_is_not_called_a_failure_as_the_vault_opens`. The objection needs both releases, and has no test in CI.
+
+## A power cut while a seat is added
+
+**This is open.** An independent tester found it, in about one try of ten. Three seats were becoming four, and one old box stayed down.
+
+**Cause.** Some logs already needed the new chip's acceptance. In log 0 it had no vote, and the longest copy. The first ballot named that copy, from which nobody could lead, and opened the other four logs. The second did without it, so the new chip refused, and one of those four stayed closed.
+Every copy then had an entry of the order's eras. A third ballot would have worked, but the order was spent. A second signing opens the vault, and nothing is lost.
+
+| considered, and not built | against |
+|---|---|
+| Name the shorter copy at once. | The new chip refuses it, and four logs need that chip. |
+| Spend an order only once all five copies end in one era. | A later order that half succeeds would revive it, and 0.2.0 would rule otherwise. |
+| Have chips accept each log by itself. | It changes what chips sign, and the proof. |
+
+**Test.** `an_order_outlasts_two_ballots_that_each_left_another_log_closed` is expected to fail. It has only the last step.

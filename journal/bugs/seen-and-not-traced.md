@@ -1,6 +1,6 @@
 # Faults that have no test yet
 
-**Open.** Benchmarks and independent reviews found these. None is known to lose a key or miscount a guess. No fix has been tried, and no test in CI shows them. One that is traced gets a file of its own.
+**Open.** Benchmarks and independent reviews found these. None is known to lose a key or miscount a guess. No fix has been tried, and a test in CI shows only those that name one. One that is traced gets a file of its own.
 
 ## Seen under load
 
@@ -9,6 +9,7 @@
 - [461 calls failed in one rolling upgrade](../test-runs.md), five in one resizing, and [91,303 in one soak](../soak.md). Load was blamed, without proof. Thirty more restarts and a shrink did not show it. In another upgrade, 2 of 1,055 calls ended `unknown`.
 - On 15 boxes, 7 were wiped as 7 others woke from a pause of 45 s. About 9,000 calls failed, though 8 were up.
   No call failed when we repeated that at 520 calls a second, or on five boxes at 2,600. There the fleet stood still for about 2 s while the woken boxes caught up, and then worked off its backlog. Our four cores could not carry 15 boxes at the full rate.
+  The simulator shows it at peak, with a cut in place of the pause. Nothing is served for about 3 s, until all seven have caught up, and the backlog then keeps some waiting for over 5. `all_are_served_though_seven_boxes_are_wiped_as_seven_others_return` is expected to fail.
 - On links of 5 Mbit/s, with one rotation after another, a rebuild made almost no progress.
 - [A small box's memory grew](../counts-that-grow.md) by 28 MiB in five minutes.
 - The allowance stayed overcharged by up to 6 after upgrades, and by 31 after restarts of the whole fleet.
@@ -29,3 +30,4 @@
 - A gateway measures delay by the wall clock.
 
 **A reopening in the simulator.** Seed 364 with amendments once ended with "honest disks and custodians could not reopen", on a tree that was never committed. No check of safety failed. It passes on a dozen trees from that hour, among them `276e8e50` and `50748d7d`. Our guess is a ballot that counted on a chip with no say, which costs a further attempt.
+At `0eb9f2e5` it passes, and seeds 400 to 1,300 had no such failure.
