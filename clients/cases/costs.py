@@ -101,6 +101,15 @@ def a_typo_in_doubt_is_still_known_after_an_earlier_write_is_resumed(stage):
 
 
 @ALL.append
+def a_typo_whose_verdict_was_never_acknowledged_is_one_guess_after_a_restart(stage):
+    choose_a_folder(stage)
+    stage.enroll()
+    for _ in range(3):
+        stage.new_phone()
+        stage.expect("wrong 9", "recover", TYPO)
+
+
+@ALL.append
 def one_busy_site_does_not_hide_that_the_others_turn_the_pass_down(stage):
     relay = stage.relay()
     relay.is_down, relay.all_sites_hint, relay.first_hint = True, True, OVERLOAD

@@ -297,6 +297,20 @@ def an_account_that_last_saw_its_name_in_a_fleet_that_is_down_finds_it_in_the_su
 
 
 @case
+def an_account_whose_own_move_went_unheard_needs_no_old_fleet(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    new, old = stage.relay(), stage.relay(stage.other)
+    calls: dict[str, bytes] = {}
+    new.holds = lambda call_id: calls.setdefault("parking", call_id) != call_id
+    credentials = tablet(stage).app(stage.fleet, stage.other).credentials
+    stage.new_phone({**new.file, "predecessor": old.file}, credentials, SHORT_MS)
+    same(stage.phone.ask("move", PASSWORD).split()[0], "unknown")
+    new.holds, old.is_down = lambda _: False, True
+    new.release()
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
 def a_successors_spent_budget_for_writes_holds_up_only_enrollments(stage: Stage) -> None:
     stage.fleet = new_fleet(stage)
     name_the_predecessor(stage)

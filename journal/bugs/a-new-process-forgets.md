@@ -37,11 +37,13 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 **Cost.** With a place for receipts, each try first writes and syncs 649 bytes. That was not measured on a phone. A try with memos is up to 2 kB longer, and costs its box two more multiplications for each. Whoever has the fleet's secrets and the pepper can test passwords against a memo, as he can against any recorded call.
 
-The typo still costs two guesses in format 5, with no such place or a full one, or once three later tries have gone unanswered too.
+The typo still costs two guesses in format 5, with no such place or a full one, once three later tries have gone unanswered too, or after a key has removed the memo. So it does after a move, since the successor cannot open a memo: `an_unseen_typo_costs_no_second_guess_after_another_devices_move` is expected to fail.
 
 **Review.** An independent test found two flaws. A key dropped the memos, so a typo that was counted under one cost again. And a try that is counted under a memo's id is `unseen` by its own, so its repeat was made anew after another device's write. Memos now stay in memory, and such a repeat [ends `unknown`](retyped-try-is-said-to-be-free.md).
 
-It also found that an `Account` read the memos only once, and so missed that of a cancelled try whose `Account` was dropped a moment later. Rust now reads them before each try. A cancelled try's memo stays locked until its own `Account` is dropped or makes another call.
+A later tester killed the tool between its answer and its output, by when the memo had gone. It now stays until `acknowledge` or the next call, as a receipt does. The case is `a_typo_whose_verdict_was_never_acknowledged_is_one_guess_after_a_restart`.
+
+The first test also found that an `Account` read the memos only once, and so missed that of a cancelled try whose `Account` was dropped a moment later. Rust now reads them before each try. A cancelled try's memo stays locked until its own `Account` is dropped or makes another call.
 
 **Test.** `a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess`, the kernel's `calls/tests/rollback/memos.rs`, and the case `a_typo_that_got_no_answer_is_one_guess_after_a_restart`. `a_typo_whose_memo_was_not_kept_is_one_guess_too` is expected to fail.
 

@@ -50,6 +50,7 @@ export class Doubts {
   }
 
   acknowledge(): void {
+    for (const it of this.sessions) it.memos.acknowledge();
     this.places.tidy(this.keeper?.receipts.text);
   }
 

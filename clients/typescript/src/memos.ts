@@ -20,6 +20,8 @@ export class Memos {
   /** Those that earlier processes have left, the oldest first. */
   readonly #inherited: Uint8Array[] = [];
   #own: { share: Uint8Array; memo: Uint8Array }[] = [];
+  /** They stay in the store until the person has seen the result. */
+  readonly #settled: Uint8Array[] = [];
   /** A box could not read a try that came with memos. */
   areUnknown = false;
 
@@ -65,17 +67,22 @@ export class Memos {
 
   /** The person is hearing the verdict on that earlier try. It still goes with this process's tries, as a known typo. */
   settleInherited(place: number): void {
-    this.#remove(this.#inherited.slice(place, place + 1));
+    this.#settled.push(...this.#inherited.slice(place, place + 1));
   }
 
   settle(share?: Uint8Array): void {
     const settled = this.#own.filter((it) => share && equalBytes(it.share, share));
     this.#own = this.#own.filter((it) => !settled.includes(it));
-    this.#remove(settled.map((it) => it.memo));
+    this.#settled.push(...settled.map((it) => it.memo));
+  }
+
+  acknowledge(): void {
+    this.#remove(this.#settled.splice(0));
   }
 
   /** The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be counted under one. */
   clear(): void {
+    this.acknowledge();
     this.#remove(this.#own.splice(0).map((it) => it.memo));
     for (const name of this.#listed) succeeds(() => this.store!.remove(name));
   }

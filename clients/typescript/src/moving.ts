@@ -89,8 +89,8 @@ export class Moving {
     if (name === "enroll") return this.#enrollInTheNew(here, repeatsInTheOld, signal);
     if (name === "delete") return this.#deleteInBoth(here, signal);
     // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-    // But a receipt of the new fleet shows that another screen has been there.
-    if (this.shouldMove && !this.next.receipts.text) {
+    // But a receipt of the new fleet shows that another screen has been there, and its own move may have ended unheard.
+    if (this.shouldMove && !this.next.receipts.text && !this.copied) {
       const outcome = await this.#callTheOld(here, true, signal);
       const isUnserved = "obstacle" in outcome && rank(outcome.obstacle) <= rank("no_majority");
       const goesOn = isUnserved

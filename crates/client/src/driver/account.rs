@@ -136,6 +136,7 @@ impl Account {
     pub fn acknowledge(&mut self) -> bool {
         self.hear_of_cancels(false);
         self.sessions_mut().for_each(|it| it.outcome_arrived(true));
+        self.sessions_mut().for_each(Session::acknowledge);
         self.show_doubts(None);
         self.receipts.tidy(self.receipt())
     }

@@ -32,6 +32,8 @@ pub struct Memos {
     /// The oldest first.
     inherited: Vec<Vec<u8>>,
     own: Vec<(Share, Vec<u8>)>,
+    /// They stay in the store until the person has seen the outcome.
+    settled: Vec<Vec<u8>>,
     /// A box could not read a try that came with memos.
     are_unknown: bool,
 }
@@ -42,6 +44,7 @@ impl Memos {
             store,
             inherited: Vec::new(),
             own: Vec::new(),
+            settled: Vec::new(),
             are_unknown: false,
         }
     }
@@ -95,13 +98,17 @@ impl Memos {
 
     /// The person is hearing the verdict on that earlier try. It still goes with this process's tries, as a known typo.
     pub fn settle_inherited(&mut self, place: u8) {
-        if let Some(memo) = self.inherited.get(usize::from(place)) {
-            self.store.remove(memo);
-        }
+        self.settled
+            .extend(self.inherited.get(usize::from(place)).cloned());
     }
 
     pub fn settle(&mut self, share: Share) {
-        for (_, memo) in self.own.extract_if(.., |(it, _)| *it == share) {
+        let own = self.own.extract_if(.., |(it, _)| *it == share);
+        self.settled.extend(own.map(|(_, memo)| memo));
+    }
+
+    pub fn acknowledge(&mut self) {
+        for memo in self.settled.drain(..) {
             self.store.remove(&memo);
         }
     }
@@ -113,6 +120,7 @@ impl Memos {
     /// The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be
     /// counted under one.
     pub fn clear(&mut self) {
+        self.acknowledge();
         let own = self.own.drain(..).map(|(_, memo)| memo);
         for memo in own.chain(self.store.load()) {
             self.store.remove(&memo);

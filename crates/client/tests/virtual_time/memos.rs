@@ -46,6 +46,8 @@ fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
     assert!(matches!(status, Outcome::Active { guesses_left: 10 }));
     for _ in 0..2 {
         assert_eq!(world.recover("typo").name(), "wrong");
+        assert!(!disk.load().is_empty());
+        world.session.acknowledge();
         assert!(disk.load().is_empty());
         assert_eq!(world.recover(PASSWORD).name(), "key");
     }

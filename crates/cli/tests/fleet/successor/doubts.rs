@@ -4,8 +4,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use hushvault_client::{Account, Outcome, Password};
+use hushvault_client::transport::System;
+use hushvault_client::{Account, Client, Options, Outcome, Password};
 use hushvault_edge::packet::Packet;
 use hushvault_protocol::envelope::Envelope;
 use tokio::sync::Notify;
@@ -100,4 +102,78 @@ async fn a_known_typo_costs_no_second_guess_after_a_move() {
     assert_eq!(phone.move_to_successor(typed(0)).await.name(), "active");
     assert_eq!(fleets.new.people().ask_one(status(0))["guesses_left"], 9);
     assert_eq!(mistype(&mut phone).await, 9, "it is counted again");
+}
+
+/// See `journal/bugs/a-new-process-forgets.md`.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn an_unseen_typo_costs_no_second_guess_after_another_devices_move() {
+    let (fleets, folder) = (Fleets::start().await, tempfile::tempdir().unwrap());
+    fleets.old.people().enroll(0..1);
+    let mistype = async || {
+        let mut phone = fleets.phone(0);
+        phone.keep_receipts_in(folder.path()).unwrap();
+        phone.recover(Password::new("typo")).await.to_json()["guesses_left"].take()
+    };
+    assert_eq!([mistype().await, mistype().await], [9, 9]);
+    assert_eq!(
+        fleets.phone(0).move_to_successor(typed(0)).await.name(),
+        "active"
+    );
+    assert_eq!(mistype().await, 9, "known issue");
+}
+
+/// See `journal/bugs/receipt-of-a-dropped-fleet.md`.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_receipt_guards_the_password_after_the_file_has_dropped_its_fleet() {
+    let (fleets, folder) = (Fleets::start().await, tempfile::tempdir().unwrap());
+    fleets.old.people().enroll(0..1);
+    let mut phone = fleets.phone(0);
+    phone.keep_receipts_in(folder.path()).unwrap();
+    assert_eq!(
+        phone.reset_password(&key_of(0), typed(1)).await.name(),
+        "changed"
+    );
+    assert_eq!(
+        fleets.phone(0).move_to_successor(typed(1)).await.name(),
+        "active"
+    );
+
+    let file = fleets.new.folder().fleet_file().unwrap();
+    let client = Client::allowing_test_fleets(file, System).unwrap();
+    let options = Options {
+        deadline: PATIENCE,
+        ..Options::default()
+    };
+    phone = (client.account(account(0).as_str(), fleets.new.credentials(0), options)).unwrap();
+    phone.keep_receipts_in(folder.path()).unwrap();
+    assert_ne!(phone.recover(typed(0)).await.name(), "wrong", "known issue");
+}
+
+/// See `journal/bugs/account-clings-to-a-dead-fleet.md`.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_try_that_went_to_a_dead_predecessor_goes_on_in_the_successor() {
+    let fleets = Fleets::start().await;
+    fleets.old.people().enroll(0..1);
+    let mut phone = fleets.phone_with(0, Duration::from_secs(5), |_| ());
+    // It keeps the ticket for its next try.
+    eventually("the old fleet serves", async || {
+        phone.recover(typed(0)).await.name() == "key"
+    })
+    .await;
+    assert_eq!(
+        fleets.phone(0).move_to_successor(typed(0)).await.name(),
+        "active"
+    );
+    futures_util::future::join_all(fleets.old.boxes().iter().map(|it| it.stop())).await;
+    let results = [
+        phone.recover(typed(0)).await.name(),
+        phone.recover(typed(0)).await.name(),
+    ];
+    assert_ne!(results, ["unknown"; 2], "known issue");
 }

@@ -252,12 +252,14 @@ impl Account {
             _ => {}
         }
         // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-        // But a receipt of the new fleet shows that another screen has been there. And after an erasure the old fleet
-        // cannot tell whether the new one has a record.
+        // But a receipt of the new fleet shows that another screen has been there, and its own move may have ended
+        // unheard. And after an erasure the old fleet cannot tell whether the new one has a record.
         let bookmark = self.side(Side::Old).memory().bookmark();
         let may_be_erased = bookmark.is_some_and(|it| it.writes().any(|it| it.write.erases()))
             || matches!(request, AppRequest::Erase { .. }) && self.session.is_repeated_by(&request);
-        if self.should_move() && self.side(Side::New).receipt().is_none() && !may_be_erased {
+        let may_have_moved =
+            self.side(Side::New).receipt().is_some() || self.pair().copied.is_some();
+        if self.should_move() && !may_have_moved && !may_be_erased {
             let outcome = self.call_the_old(request.clone(), true).await;
             let goes_on = match outcome {
                 Outcome::Refused { reason } | Outcome::Unknown { reason }
