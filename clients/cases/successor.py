@@ -311,6 +311,18 @@ def an_account_whose_own_move_went_unheard_needs_no_old_fleet(stage: Stage) -> N
 
 
 @case
+def a_prepared_app_that_knows_no_successor_hears_that_the_account_has_moved(stage: Stage) -> None:
+    stage.other, stage.fleet = stage.fleet, stage.other
+    for request in [("recover", PASSWORD), ("erase", PASSWORD), ("replace_key", PASSWORD, KEY)]:
+        stage.name += "+"
+        enroll_in_the_old(stage)
+        stage.new_phone(stage.other.file, stage.other.credentials(stage.name))
+        stage.expect("ok", "prepare")
+        same(tablet(stage).app(stage.fleet, stage.other).ask("move", PASSWORD), "active 10")
+        stage.expect("invalid", *request)
+
+
+@case
 def a_successors_spent_budget_for_writes_holds_up_only_enrollments(stage: Stage) -> None:
     stage.fleet = new_fleet(stage)
     name_the_predecessor(stage)

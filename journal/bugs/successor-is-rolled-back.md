@@ -17,6 +17,6 @@
 | A copy under a key of the account's own, which is erased on arrival | This would do. But the key must be in every earlier image, so it takes a tree of keys that is punctured at each move. The old fleet also needs a new kind of row, and the move three new messages. |
 | The phone waits between `park` and `leave` | An image from before the `park` undoes both. |
 
-**What happens.** Calls say `invalid`, and never `no_account`. Delete the name in the new fleet alone. A phone that holds the key then enrolls it under the next generation.
+**What happens.** Calls say `invalid`, and never `no_account`. [Delete the name](../../docs/account-service.md#two-fleets). A phone that holds the key then enrolls it under the next generation.
 
 **Test.** `a_key_outlives_a_rollback_of_the_successor_to_before_its_move` is expected to fail.
