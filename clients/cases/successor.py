@@ -239,8 +239,8 @@ def a_preparation_with_a_successor_finds_the_fleet_and_then_gets_its_ticket(stag
     assert len(relay.calls) >= 2, relay.calls
 
 
-def name_the_predecessor(stage: Stage, *flags: str) -> None:
-    stage.fleet.order("predecessor", "--file", stage.other.folder / "fleet.json", *flags)
+def name_the_predecessor(stage: Stage) -> None:
+    stage.fleet.order("predecessor", "--file", stage.other.folder / "fleet.json")
 
 
 def new_fleet(stage: Stage) -> Fleet:
@@ -262,28 +262,12 @@ def a_deletion_that_leaves_a_named_predecessor_out_is_invalid(stage: Stage) -> N
     stage.new_phone()
     stage.expect("locked", "delete")
 
-    # A successor that was rolled back to before a move sees just this.
+    # Nor is a name confirmed deleted whose key is in another successor.
     stage.name += "+"
     enroll_in_the_old(stage)
     same(tablet(stage).app(new_fleet(stage), stage.other).ask("move", PASSWORD), "active 10")
     new_phone(stage, scope="delete")
-    for outcome, call in [("invalid", "status"), ("locked", "delete"), ("locked", "status")]:
-        stage.expect(outcome, call)
-
-
-@case
-def a_key_whose_move_out_of_a_lost_fleet_was_cut_off_enrolls_with_a_third_fleets_file(stage: Stage) -> None:
-    third, stage.other, stage.fleet = stage.other, stage.fleet, new_fleet(stage)
-    enroll_in_the_old(stage)
-    cut_a_move_off(stage)
-    name_the_predecessor(stage, "--gone")
-    stage.other, stage.fleet = stage.fleet, third
-    new_phone(stage)
-    stage.expect("invalid", "enroll", NEW_PASSWORD, KEY)
-    stage.expect("enrolled 10", "enroll", NEW_PASSWORD, stage.key)
-    stage.expect("true", "should_move")
-    stage.expect("active 10", "move", NEW_PASSWORD)
-    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD, deadline_ms=60_000), f"key {stage.key} 10")
+    stage.expect("invalid", "delete")
 
 
 @case

@@ -177,7 +177,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [An account service of 0.2.0 could enroll nobody with a new library](untagged-token-enrolls-nobody.md)
 - [One site could keep an app from renewing its pass](busy-site-hides-a-bad-pass.md)
 - [A deletion in the new fleet alone was confirmed, and the key stayed](deletion-leaves-the-old-fleet-out.md)
-- [A cut-off move blocked its name for a third fleet's app](third-fleet-meets-a-parked-copy.md)
+- [A cut-off move blocks its name for a third fleet's app](third-fleet-meets-a-parked-copy.md) \*
 - [An `Account` kept asking a dead fleet for a name that had moved](account-clings-to-a-dead-fleet.md) \*
 - [A receipt is ignored once the app's file has dropped its fleet](receipt-of-a-dropped-fleet.md) \*
 - [A spent budget for writes had a deletion refused](spent-budget-blocks-a-name-between-fleets.md)

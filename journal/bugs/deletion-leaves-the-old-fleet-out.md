@@ -6,7 +6,7 @@
 
 **Fix.** With no predecessor in its file, a library first asks for the status, within the same deadline. If that is `invalid`, so is the deletion.
 
-A name that is [stranded between the fleets](successor-is-rolled-back.md) used to be deleted in the new one alone. If that has named the old one, the file that names both now deletes it.
+So a name that is [stranded between the fleets](successor-is-rolled-back.md) can be deleted only once the old one is declared gone. At first the file that names both deleted it. An independent tester showed that this also confirmed the deletion of a key in another successor, whose voucher looks the same to anyone without the key. We took that back.
 
 We dropped a check in the boxes. The second half of a deletion in both fleets is the same call, so they would turn down the tool of 0.2.0 after it had deleted the key.
 

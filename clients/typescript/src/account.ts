@@ -358,12 +358,7 @@ export class Account {
     const here = () => this.#doubts.here(moving, request, run, timed);
     // After an erasure the old fleet cannot tell whether the new one has a record.
     if (moving.old.mayHaveErased(request)) moving.lookAgain();
-    return moving.route(
-      request?.name ?? "resume",
-      here,
-      options?.signal,
-      !!(request && moving.old.repeatedBy(request)),
-    );
+    return moving.route(request?.name ?? "resume", here, options?.signal);
   }
 
   #timed(options?: CallOptions): Timed {

@@ -85,8 +85,8 @@ export class Moving {
   }
 
   /** Makes the call in whichever fleet has the account. This and `move` may throw a `Stop`. */
-  async route(name: string, here: Here, signal?: AbortSignal, repeatsInTheOld = false): Promise<Outcome> {
-    if (name === "enroll") return this.#enrollInTheNew(here, repeatsInTheOld, signal);
+  async route(name: string, here: Here, signal?: AbortSignal): Promise<Outcome> {
+    if (name === "enroll") return this.#enrollInTheNew(here, signal);
     if (name === "delete") return this.#deleteInBoth(here, signal);
     // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
     // But a receipt of the new fleet shows that another screen has been there, and its own move may have ended unheard.
@@ -128,13 +128,13 @@ export class Moving {
   }
 
   /** The name moves first, so that it keeps its count, and no older app can enroll it in the old fleet as well. */
-  async #enrollInTheNew(enroll: Here, repeatsInTheOld: boolean, signal?: AbortSignal): Promise<Outcome> {
+  async #enrollInTheNew(enroll: Here, signal?: AbortSignal): Promise<Outcome> {
     this.next.checkScope("enroll");
     for (let looks = 0; looks < MOST_LOOKS; looks++) {
       const place = await this.#locate(signal);
       switch (place.is) {
         case "old":
-          return repeatsInTheOld ? enroll() : { result: "exists" };
+          return { result: "exists" };
         case "unvouched":
           return place.hasRecord ? { result: "exists" } : enroll();
         case "new":
@@ -148,14 +148,7 @@ export class Moving {
       }
       this.#checkTheCredentialsOfAMove("new_record");
       const to = destination(this.next.owner.fleet);
-      const answer = await this.#answerTo(this.old, { step: "leave", version: place.version, to }, signal);
-      // A move from a still older fleet was cut off. Only an enrollment of that key, there, can take the copy's place.
-      if (objects(answer, "parked")) {
-        const outcome = await enroll();
-        this.#isLocated = outcome.result === "enrolled";
-        return outcome;
-      }
-      const old = heard(answer);
+      const old = await this.#step(this.old, { step: "leave", version: place.version, to }, signal);
       if (old.is !== "left") continue;
       const now = await this.#arrive(old.voucher, signal).catch(toFailure);
       if ("result" in now) return inDoubt(now);
@@ -167,11 +160,7 @@ export class Moving {
   /** The old fleet comes first, since only what has not left can be locked there. */
   async #deleteInBoth(here: Here, signal?: AbortSignal): Promise<Outcome> {
     this.next.checkScope("delete");
-    const { is } = await this.#locateOnAnyBudget(signal).catch(async (stop: unknown) => {
-      if (toFailure(stop).result !== "invalid" || !(await this.#isStranded(signal).catch(() => false)))
-        throw stop;
-      return this.#settleIn({ is: "between" });
-    });
+    const { is } = await this.#locateOnAnyBudget(signal);
     if (is === "new" || is === "between") return here();
     this.session = this.old;
     const outcome = await this.#callTheOld(here, true, signal);
@@ -183,16 +172,6 @@ export class Moving {
     await this.#locate(signal);
     if (this.session === this.old) throw new Stop("overtaken");
     return here();
-  }
-
-  /** Whether it has left and not arrived, though the new fleet's custodians have named the old one. */
-  async #isStranded(signal?: AbortSignal): Promise<boolean> {
-    const says = async (it: Session) => (await during(this.#call(signal), (call) => this.#ask(it, call))).is;
-    return (
-      (await says(this.old)) === "left" &&
-      (await says(this.next)) === "vacant" &&
-      objects(await this.#answerTo(this.next, { step: "ask" }, signal), "parked")
-    );
   }
 
   /** The new fleet hears of the end of a name that `wasUsed`, since it may hold a copy, and must keep a lock. */

@@ -177,3 +177,20 @@ async fn a_try_that_went_to_a_dead_predecessor_goes_on_in_the_successor() {
     ];
     assert_ne!(results, ["unknown"; 2], "known issue");
 }
+
+/// See `journal/bugs/third-fleet-meets-a-parked-copy.md`. The first fleet plays the third too.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_key_that_is_parked_for_a_lost_fleet_enrolls_with_a_third_fleets_file() {
+    let fleets = Fleets::start().await;
+    super::forgeries::park_a_copy(&fleets).await;
+    fleets.name(super::as_predecessor(&fleets.old), true).await;
+    let onwards = Fleets {
+        old: fleets.new,
+        new: fleets.old,
+    };
+    assert_eq!(onwards.phone(0).status().await.name(), "no_account");
+    let outcome = onwards.phone(0).enroll(typed(0), &key_of(0)).await;
+    assert_eq!(outcome.name(), "enrolled", "known issue");
+}

@@ -304,9 +304,6 @@ impl Account {
         for _ in 0..MOST_LOOKS {
             let version = match self.locate().await? {
                 Place::Nowhere(version) => version,
-                Place::Old(_) if self.session.is_repeated_by(&request) => {
-                    return Ok(self.call_here(request).await);
-                }
                 Place::Old(_) | Place::Unvouched { has_record: true } => {
                     return Ok(Outcome::Exists);
                 }
@@ -327,14 +324,7 @@ impl Account {
                 secret: None,
             };
             self.may_take_effect();
-            let answer = self.answer_to(Side::Old, leave).await?;
-            // A move from a still older fleet was cut off. Only an enrollment of that key, there, can take the copy's place.
-            if let Answer::Invalid(Objection::Parked) = answer {
-                let outcome = self.call_here(request).await;
-                self.face(Side::Old, matches!(outcome, Outcome::Enrolled { .. }));
-                return Ok(outcome);
-            }
-            if let Some(Whereabouts::Left(voucher)) = whereabouts_in(answer)?
+            if let Some(Whereabouts::Left(voucher)) = self.step(Side::Old, leave).await?
                 && self.arrive(voucher).await.map_err(in_doubt)? == Place::New
             {
                 return Ok(in_doubt(self.call_here(request).await));
@@ -346,12 +336,7 @@ impl Account {
     /// The old fleet comes first, since only what has not left can be locked there.
     async fn delete_in_both(&mut self) -> Result<Outcome, Outcome> {
         self.side(Side::New).check_scope(Scope::may_delete)?;
-        let place = match self.locate_on_any_budget().await {
-            Err(Outcome::Invalid { .. }) if self.is_stranded().await => {
-                self.settle_in(Place::Between)
-            }
-            place => place?,
-        };
+        let place = self.locate_on_any_budget().await?;
         if !matches!(place, Place::New | Place::Between) {
             self.face(Side::Old, self.should_move());
             match self.call_the_old(AppRequest::Delete, true).await {
@@ -365,18 +350,6 @@ impl Account {
             }
         }
         Ok(self.call_here(AppRequest::Delete).await)
-    }
-
-    /// Whether it has left and not arrived, though the new fleet's custodians have named the old one.
-    async fn is_stranded(&mut self) -> bool {
-        use Whereabouts::{Left, Vacant};
-        matches!(
-            self.ask_both().await,
-            Some((Ok(Some(Left(_))), Ok(Some(Vacant(_)))))
-        ) && matches!(
-            self.answer_to(Side::New, Move::Ask).await,
-            Ok(Answer::Invalid(Objection::Parked))
-        )
     }
 
     /// The new fleet hears of the end of a name that `was_used`, since it may hold a copy, and must keep a lock.
