@@ -15,3 +15,15 @@ An independent test found two flaws in the first version. A box that already had
 **Test.** `a_rotation_ends_though_a_page_is_on_no_box`.
 
 **Limits.** The lost accounts themselves cannot be deleted. Nothing of them is left to erase, and their names stay taken. While any seat's box is away the loss is unproved, and the rotation waits.
+
+## A passing read error in a reseal destroyed another page
+
+**How it showed.** An independent tester found it, before any release had it. With one page on no box, reads of another failed for 3 s as a rotation resealed that segment. Its keys were gone.
+
+**Cause.** A reseal compared its copy with the latest reading of the original. The first attempt rightly failed, but that was now the latest reading. So the second took the unread page for lost, and removed the original.
+
+**Fix.** A reseal begins only while the box has exactly the holes that all have agreed on, and takes that reading with it. The original goes only if the copy, read back, lacks nothing more. A reading with an error never counts.
+
+**Cost.** The rotation waits while a read fails.
+
+**Test.** `a_reseal_gives_up_no_page_that_has_only_failed_to_be_read`.

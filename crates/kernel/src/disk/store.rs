@@ -53,8 +53,8 @@ pub(crate) enum Task {
     /// With its leisure.
     Merge(Box<Merging>, f32),
     Purge(Box<Purge>),
-    /// Into this epoch.
-    Reseal(Arc<Segment>, Epoch),
+    /// Into this epoch, without the pages that were so found to be lost.
+    Reseal(Arc<Segment>, (Epoch, Finding)),
     Load(Option<Bridge>),
     LookUp(Step),
     /// Lists the accounts whose records these lack.
@@ -170,7 +170,7 @@ impl<D: Disk> StoreWorker<D> {
             }
             // An unread buffer may have the page that seems lost, and knows only the file's present name.
             Task::Reseal(..) if !mend_what_is_torn(disk, keys, log)? => Done::Merged(None),
-            Task::Reseal(it, epoch) => Done::Merged(it.reseal(disk, keys, epoch)?.map(Box::new)),
+            Task::Reseal(it, how) => Done::Merged(it.reseal(disk, keys, how)?.map(Box::new)),
             Task::Glean(it) => Done::Gleaned(it.run(disk, keys, &HeadRules)),
             Task::Load(bridge) => {
                 mend_what_is_torn(disk, keys, log)?;

@@ -31,14 +31,16 @@ impl Replica {
     /// name that peers know.
     pub(super) fn reseal_if_due(&mut self, cx: &mut Context) {
         let epoch = self.ledger.epoch();
-        if self.storage.lost.is_some()
+        if let Some(lost) = self.storage.lost
             && self.storage.may_merge()
             && let Some(segment) = self.ledger.store.unmergeable_before(epoch)
+            && let known = segment.finding()
+            && self.stock() == Stock::Lacks(lost)
         {
             self.storage.is_merging = true;
             cx.tell(Effect::Store(StoreJob(
                 self.log,
-                Task::Reseal(segment, epoch),
+                Task::Reseal(segment, (epoch, known)),
             )));
         }
     }

@@ -4,22 +4,25 @@
 
 use std::io;
 
-use super::Segment;
 use super::page::{PAGE, Plain};
+use super::{Finding, Segment};
 use crate::base::hardware::Disk;
 use crate::base::keyring::Epoch;
 use crate::keys::Keys;
 
 impl Segment {
-    /// The copy replaces it, on the disk too. `None` if it has turned out worse than when it was last read.
+    /// The copy replaces it, on the disk too. `known` is what was found when every box had the same holes.
+    /// `None`, and the file stays, if the copy lacks any other page.
     pub(crate) fn reseal(
         &self,
         disk: &mut impl Disk,
         keys: &Keys,
-        epoch: Epoch,
+        (epoch, known): (Epoch, Finding),
     ) -> io::Result<Option<Self>> {
-        let (name, known) = (self.name.in_epoch(epoch), self.finding());
-        let Some(copy) = Self::empty(keys, name) else {
+        let name = self.name.in_epoch(epoch);
+        // A read that failed says nothing of what is lost.
+        let is_sure = matches!(known, Finding::Read(flaws) if !flaws.has_failed);
+        let Some(copy) = Self::empty(keys, name).filter(|_| is_sure) else {
             return Ok(None);
         };
         // As in a merge, the summary comes last.

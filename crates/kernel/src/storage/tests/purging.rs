@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::base::hardware::Disk;
+use crate::base::keyring::{Epoch, EpochKey, Keyring};
 use crate::disk::distrust_the_cache;
 use crate::disk::purge::Purge;
 use crate::disk::store::Done;
@@ -204,12 +205,8 @@ fn with_an_unread_buffer() -> (Copy, FailingDisk) {
 /// See `journal/bugs/unread-buffer-is-dropped.md`.
 #[test]
 fn no_segment_is_resealed_without_the_page_that_an_unread_buffer_has() {
-    use crate::base::keyring::{Epoch, EpochKey, Keyring};
     let (copy, disk) = with_an_unread_buffer();
-    let (key, mut keyring) = (EpochKey::new([1; 32]), Keyring::default());
-    let epoch = Epoch::of(1, &key);
-    keyring.keys.insert(epoch, key);
-    copy.keys.keyring.set(keyring);
+    let epoch = next_epoch(&copy.keys);
     let mut segments = copy.ledger.store.segments(Partition::ALL).into_iter();
     let torn = segments
         .find(|it| !it.damaged_pages(&disk).is_empty())
@@ -220,7 +217,7 @@ fn no_segment_is_resealed_without_the_page_that_an_unread_buffer_has() {
         worker.disk.bad_sectors.retain(|_| !can_read);
         let done = worker.run(StoreJob(
             copy.ledger.log(),
-            Task::Reseal(torn.clone(), epoch),
+            Task::Reseal(torn.clone(), (epoch, torn.finding())),
         ));
         let Ok(Done::Merged(resealed)) = done.1 else {
             panic!("the reseal has failed");
@@ -317,4 +314,38 @@ fn a_box_that_has_a_blank_and_not_its_erasure_does_not_pass_for_whole() {
     (copy.files().unchecked().into_iter()).for_each(|it| copy.scrub(it));
     let stock = copy.ledger.store.stock();
     assert!(stock != Stock::Full, "known issue: a blank is no hole");
+}
+
+fn next_epoch(keys: &Keys) -> Epoch {
+    let (key, mut keyring) = (EpochKey::new([1; 32]), Keyring::default());
+    let epoch = Epoch::of(1, &key);
+    keyring.keys.insert(epoch, key);
+    keys.keyring.set(keyring);
+    epoch
+}
+
+/// See `journal/bugs/lost-page-stalls-a-rotation.md`.
+#[test]
+fn a_reseal_gives_up_no_page_that_has_only_failed_to_be_read() {
+    let mut copy = Copy::of_scale(7, 2048);
+    copy.apply(3000, false);
+    copy.ledger.cut(Cut::EVERYTHING);
+    copy.work();
+    let segment = copy.files().segments(Partition::ALL).remove(0);
+    copy.worker.disk.file(segment.file())[PAGE] ^= 1;
+    let (lost, known) = (segment.damaged_pages(&copy.worker.disk), segment.finding());
+    let (epoch, keys) = (next_epoch(&copy.keys), &copy.keys);
+    let mut disk = FailingDisk::with_bad_sectors(copy.worker.disk, 0);
+    disk.bad_sectors = vec![(segment.file().into(), 3 * PAGE as u64)];
+    assert!(
+        segment
+            .reseal(&mut disk, keys, (epoch, known))
+            .unwrap()
+            .is_none()
+    );
+    let again = segment.reseal(&mut disk, keys, (epoch, segment.finding()));
+    assert!(again.unwrap().is_none());
+    disk.bad_sectors.clear();
+    let resealed = segment.reseal(&mut disk, keys, (epoch, known)).unwrap();
+    assert_eq!(resealed.unwrap().damaged_pages(&disk), lost);
 }
