@@ -168,8 +168,7 @@ impl<H: Host> Vault<H> {
             (from, KeyFrame::Request(request)) => self.give(from, request),
             (_, KeyFrame::Keys(wrapped)) => Some(KeyJob::Take(wrapped)),
             (_, KeyFrame::Approvals(theirs)) => {
-                // Only a box that serves knows that those custodians are still in office.
-                if self.serves() && theirs.could_follow(self.in_force()) {
+                if theirs.could_follow(self.in_force()) {
                     self.check_approvals(theirs);
                 }
                 None
