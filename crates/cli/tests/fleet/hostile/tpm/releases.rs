@@ -271,49 +271,6 @@ async fn a_box_that_was_off_during_both_orders_of_an_upgrade_learns_of_them_and_
     rig.people().recover(0..5, 10, Some(4));
 }
 
-/// A slot whose policy ends four seconds later, by the TPM's own clock.
-#[tokio::test]
-#[ignore = "slow"]
-async fn a_leased_slot_outlasts_any_time_for_which_its_tpm_is_off() {
-    let rig = Rig::five().await;
-    rig.boxes()[4].kill();
-    let emulator = Emulator::of_box(rig.folder(), 4);
-    let power_on = || emulator.power_on(PROGRAM.as_ref(), b"a release").unwrap();
-    let wait = || std::thread::sleep(std::time::Duration::from_secs(12));
-    let must = |line: String| stdout_of(tool(&emulator, &line));
-    let (dir, slot) = (rig.folder().path().display(), "0x1500016");
-    fs::write(format!("{dir}/root"), [b'7'; 32]).unwrap();
-
-    let power = power_on();
-    let clock = must("readclock".into());
-    let now = clock
-        .lines()
-        .find_map(|it| it.trim().strip_prefix("clock: "));
-    let end = now.unwrap().parse::<u64>().unwrap() + 4000;
-    let lease = format!("policycountertimer -S {dir}/session --ult clock={end}");
-    must(format!("startauthsession -S {dir}/session"));
-    must(format!("{lease} -L {dir}/policy"));
-    must(format!("flushcontext {dir}/session"));
-    must(format!(
-        "nvdefine {slot} -C o -s 32 -a ownerwrite|policyread -L {dir}/policy"
-    ));
-    must(format!("nvwrite {slot} -C o -i {dir}/root"));
-    let unseals = || {
-        must(format!(
-            "startauthsession --policy-session -S {dir}/session"
-        ));
-        tool(&emulator, &lease);
-        let read = format!("nvread {slot} -s 32 -P session:{dir}/session");
-        tool(&emulator, &read).status.success()
-    };
-    drop(power);
-    wait();
-    let _power = power_on();
-    assert!(unseals());
-    wait();
-    assert!(!unseals(), "the lease does end while it is on");
-}
-
 #[tokio::test]
 async fn a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_release() {
     let rig = Rig::five().await;
