@@ -20,10 +20,6 @@ use crate::ledger::command::Command;
 /// What must be below the floor before it is acknowledged counts as this many seconds.
 const TOO_MANY: u64 = MAX_SECONDS_ABOVE + 1;
 
-/// Ten years leave about 1,000 writes to spare, which is one for so many empty entries.
-const EARLY_PRICE: u64 = LOGS as u64 * 3653 * 24 * 3600 / 1000;
-const EARLY_IN_A_ROW: u64 = 4;
-
 #[derive(Default)]
 pub(super) struct Floor {
     /// For each log, the seconds of service that were written above the floor.
@@ -35,10 +31,6 @@ pub(super) struct Floor {
     /// An advance begins at this count. Boxes differ, so that one power cut does not find all their TPMs writing.
     early: u64,
     pub empty_entry_seconds: u64,
-    /// For each log, the wrong guesses since its last early advance.
-    tallies: [usize; LOGS],
-    /// So many empty entries must pass before the ration of early advances is whole again.
-    owed: u64,
 }
 
 impl Floor {
@@ -58,7 +50,6 @@ impl Floor {
         let earlier = self.amendment;
         edits.iter().for_each(|edit| self.count(edit, before));
         let has_amendment = (0..LOGS).any(|log| self.amendment[log] > earlier[log]);
-        edits.iter().for_each(|edit| self.count_guesses(edit));
         let mut begun = 0;
         loop {
             let most = self.above.into_iter().max().unwrap_or_default();
@@ -72,23 +63,6 @@ impl Floor {
             // In calm running it ended long ago.
             finish()?;
             self.above = std::array::from_fn(|log| self.above[log] - covered[log]);
-        }
-    }
-
-    /// No account's ten guesses are all above the floor, while the ration lasts.
-    fn count_guesses(&mut self, edit: &Edit) {
-        let log = usize::from(edit.log);
-        let batches = edit.entries.iter().filter_map(Batch::all_in).flatten();
-        let commands = batches.flat_map(|batch| batch.commands);
-        self.tallies[log] += commands
-            .filter(|it| matches!(it, Command::Tally(_)))
-            .count();
-        if self.tallies[log] >= hushvault_protocol::GUESSES.into()
-            && self.owed <= (EARLY_IN_A_ROW - 1) * EARLY_PRICE
-        {
-            self.tallies[log] = 0;
-            self.owed += EARLY_PRICE;
-            self.above[log] += TOO_MANY;
         }
     }
 

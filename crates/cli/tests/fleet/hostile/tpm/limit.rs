@@ -71,27 +71,6 @@ async fn wrong_guesses_cost_a_tpm_no_write() {
     assert_eq!(writes(&rig).await - before, 0);
 }
 
-/// Whether the chips accept the files from before so many guesses, which come after so many lockouts of others.
-async fn guesses_come_back(guesses: u8, lockouts: usize) -> bool {
-    let rig = Rig::five().await;
-    let people = rig.people();
-    people.enroll(0..lockouts + 1);
-    (1..=lockouts).for_each(|person| people.lock(person));
-    writes(&rig).await;
-    let old = Machines::copy(&rig);
-    (1..=guesses).for_each(|it| people.mistype(0..1, 10 - it));
-    old.put_back(&rig).await;
-    force_reopening(&rig).await >= 3
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn early_advances_stop_only_an_operator_who_makes_all_ten_guesses_and_spares_the_ration() {
-    assert!(!guesses_come_back(10, 0).await);
-    assert!(guesses_come_back(9, 0).await);
-    assert!(guesses_come_back(10, 4).await);
-}
-
 /// This is weaker than promises 1, 3 and 5.
 #[tokio::test]
 async fn the_limit_an_order_that_gives_up_exactness_undoes_all_since_the_last_advance() {
