@@ -80,8 +80,6 @@ impl Floor {
             self.above[log] += TOO_MANY;
         }
         for entry in &edit.entries {
-            // The old fleet erases its record once a copy is parked here, so no rollback may undo that.
-            self.above[log] += TOO_MANY * u64::from(parks(entry));
             // Retired custodians could sign for a rollback to their own time, and then approve any program.
             if amends(entry) {
                 self.above[log] += TOO_MANY;
@@ -98,14 +96,6 @@ impl Floor {
             }
         }
     }
-}
-
-fn parks(entry: &Entry) -> bool {
-    use crate::ledger::moves::Step::{Park, ParkAgain};
-    let batches = Batch::all_in(entry).unwrap_or_default();
-    let mut commands = batches.iter().flat_map(|batch| &batch.commands);
-    commands
-        .any(|it| matches!(it, Command::Move(it) if matches!(it.step, Park(..) | ParkAgain(..))))
 }
 
 fn amends(entry: &Entry) -> bool {
