@@ -27,6 +27,16 @@ Ten years leave about 1,000 writes to spare, so one advance for every 300 millio
 - *Hold the tenth verdict until the next advance.* A right password is answered at once, so the silence is the verdict.
 - *Advance after so many tallies.* Typos that are refunded are tallied too, and nothing limits those. Without them, the allowance is that bound already: one rollback gives back at most its burst and 25 minutes of refills.
 
+**A rationed bound was then built, and reverted:** "Try a rationed advance after every ten wrong guesses". A box advanced before it acknowledged a log's tenth tally. It could do so four times in a row, and then once in 3.7 days, which spends the 1,000 spare writes. On five software TPMs:
+
+| between the copy and the power cut | the old files |
+|---|---|
+| ten guesses | were refused |
+| nine guesses | reopened the vault |
+| ten guesses, with 40 on other accounts before the copy | reopened the vault |
+
+At peak the ration is gone within a second, so it protects only a fleet that nobody uses. `wrong_guesses_cost_a_tpm_no_write` failed with it.
+
 **Witnesses with a battery or FRAM** would work, since the argument above needs memory that wears out. But a majority of them must answer before each verdict, and none may be put back. So they are the chips, on other hardware: one more implementation of `Chip`, whose marks are always exact. We have no such device to build it on.
 
 **What is done.** [Every other ending is exact](tpm-rollback-gives-guesses.md). After this one the vault stays closed, with nothing lost and no guess given, until custodians choose otherwise in signed terms.

@@ -17,6 +17,14 @@
 | A copy under a key of the account's own, which is erased on arrival | This would do. But the key must be in every earlier image, so it takes a tree of keys that is punctured at each move. The old fleet also needs a new kind of row, and the move three new messages. |
 | The phone waits between `park` and `leave` | An image from before the `park` undoes both. |
 
+**Built, for TPMs, and reverted:** "Try advancing the TPM before a parked copy is acknowledged". A `park` counted like an amendment, so no order could undo it, and the old fleet repeats its voucher for ever. The key then outlived an order that gave up exactness.
+But ten moves took ten writes on a TPM. Parks can share one, but a phone waits only 10 s, and a write every 10 s wears a chip out in 58 days. Anyone with tokens could keep that up, and destroy every key. It does nothing for stand-ins.
+
+**It does not reduce to the two limits,** though it takes one of them. Those undo what the new fleet acknowledged, and this also loses a key that the old fleet had kept for years. Once a move ends with no chip's write, the key must follow from the old fleet as it is and the new one as it was. That leaves two ways, and neither is built:
+
+- The move waits for an advance that comes anyway. That is up to 25 minutes, and leaving needs the backup key, so the app must come back with it. A move would no longer be one call, and restored stand-ins would still lose the key.
+- The old fleet keeps a copy, under a secret that the new one erases, as in the table. On TPMs a secret for each advance would do in place of the tree, but a deleted record would then last for about an hour, and not ten minutes. An old fleet on 0.2.0 can keep no copy at all.
+
 **What happens.** Calls say `invalid`, and never `no_account`. [Delete the name](../../docs/account-service.md#two-fleets). A phone that holds the key then enrolls it under the next generation.
 
-**Test.** `a_key_outlives_a_rollback_of_the_successor_to_before_its_move` is expected to fail.
+**Test.** `a_key_outlives_a_rollback_of_the_successor_to_before_its_move` and `a_key_that_has_moved_outlives_an_order_that_gives_up_exactness` are expected to fail. `moves_cost_a_tpm_no_write` failed with the attempt.
