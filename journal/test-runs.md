@@ -187,3 +187,48 @@ All but the first had the box of `6c5cb942`, and shared one busy machine.
 ## New seeds, after the paired marks and the paced store
 
 At 985e596f, 802 seeds from 3,000,000 passed: 300 plain, 60 on 15 boxes, 8 on 45, 198 with hostile hosts at those three sizes, 100 on TPMs, 60 on the world map, 60 resizing and 16 under load. The build was a release's, with the kernel's assertions.
+
+## The long checks, after 0.2.0
+
+They ran at `0eb9f2e5`, on one busy machine, with release builds and the fleets' files on a disk. The TPM scenes had a debug build. The fuzzers and the timing test had the additions below.
+Build with `cargo build --release --features tpm`, and run the first six as root. *Cores* are those that the run had.
+
+| command | cores | minutes | result |
+|---|---|---|---|
+| `verification/faults/run --seed 9101 --out DIR` | 4 | 25 | passed: all 27 scenes, 341,763 calls |
+| `verification/faults/run --stories 4 --seed 9102 --out DIR` | 4, too few | 12 | **failed** its check of effort: 14 accounts were hardly flooded. No promise broke in 146,716 calls |
+| `verification/faults/run --boxes 5 --chip tpm --seed 9103` | 4, shared | 2 | passed: 21,245 calls |
+| `verification/faults/probes operator charter allowance` | 4, shared | 4 | passed, all 51 |
+| `verification/promises/run --seed 9104 --out DIR` | 4 | 7 | passed: 88,592 calls |
+| `verification/promises/run --boxes 45 --seed 9105 --out DIR` | 10 | 8 | passed: 96,634 calls |
+| `hushvault soak --out DIR` | 10, too few | 7 | **stopped** for time, with a third of its 500,000 accounts yet to enroll. It has passed on 18 cores |
+| the same, with `--boxes-per-site 3 --rate-scale 0.01 --account-scale 0.002 --seconds 320 --faults 400` | 10, shared | 7 | **failed** its bound on memory. The history was sound, and all 83,590 owed calls were served |
+| `RUNS=200000 JOBS=1 verification/fuzz/run` | 1 | 29, after the build | 14 targets found nothing |
+| `verification/planted/run` | 6 | 72 | caught 106 of 109, and the other three once they were refitted |
+| `cargo run --release -p hushvault-sim --example timing -- 0 300 memo` | 3 | 5 | no difference in 300,000 tries: t was within 2.4 of 0. It noticed planted branches of 60 to 320 ns in three stages, and none in the slowest. 200,000 without `memo` were within 2.0 |
+| `cargo deny --locked check licenses bans sources` | 1 | 1 | passed |
+
+**Not run:** `probes hedge`, the further scenes on 45 boxes, the whole soak, a million timed tries, and the tests marked "takes minutes" or "millions of states", all for lack of cores. `cargo deny check advisories` needs RustSec's database, which was out of reach.
+
+**Excused calls.** Each record with stalls was judged again without them. No call was then unserved. In the stories, whose tool stalled for 211 s of 715, 748 calls missed their deadlines by over 2 s. Less the stalls that it met, none was over 0.3 s late.
+
+**The small soak's memory.** The largest box grew from 31,696 KiB to 59,612, and the limit was 57,272. A debug build of 0.2.0 grew as much in the same run, from 51,176 to 79,520, and passed only by its larger start. So this is no regression.
+We infer that 10,000 accounts [do not fill the logs before the baseline](soak.md). The whole soak must show that.
+
+**The fuzzers had no seed** for memos, moves, scopes, amendments, the frames for missing records or the newest commands, and never met the link's tags, a block's parity or the double-write buffer. They now have those. The file `owner` and a TPM's files have no target.
+
+**The timing test** had no memos. A new twin test also demands the same frames and writes whether or not a try repeats its memo's typo. It fails if a box compares the two early.
+
+**Planted bugs.** They take 290 minutes of CPU. Three runs shared them, each with a third of the names, its own `WORK` and `RAYON_NUM_THREADS=2`. 91 fell within 50 seeds, so `SEEDS=50` and then the survivors gives most of the answer sooner.
+The slowest were `fork-lends-its-segments` (seed 440), `tpm-start-keeps-old-marks` (399), `reset-names-no-version` (220), `order-skips-eras` (142) and `one-budget-for-all-writes` (137).
+
+| patch | what was wrong | now caught by seed |
+|---|---|---|
+| `chain-expires-unmerged` | It survived, since a second guard now keeps such blocks. The patch removes both. Two of the store's tests fail without the first alone. | 26 |
+| `order-is-never-spent` | It survived, since an order is now bound to its incarnations too. The patch removes those four checks as well. With three removed it still survived, and so it did when the simulator replayed the last order in each outage. We left that change out. | 11 |
+| `resizing-target-counts-at-once` | It replaced no line, drifted, and did not build. | 9 |
+| `forget-unsettled` | Its line occurs twice, and it had drifted to the other. It took 363 seeds. `forget-untallied` could have done so too. | 3 |
+| `resizing-empty-box-counts` | A later change moved its line. | 20 |
+
+**Eras.** The released tests had come to allow a wasted era. Of 75 foundings and 225 reopenings of five boxes on full cores, none wasted one. `a_founding_and_each_calm_reopening_take_one_era` now demands that on processes, and fails if boxes draft at once.
+The tests of a survivor's commit no longer found fleets until one suits. One set-up in `hostile/forks.rs` still repeats its reopening, and `metrics_show_the_distances…` its round if a leader has moved.

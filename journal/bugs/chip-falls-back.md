@@ -12,6 +12,6 @@ A TPM's `chip.marks` is written by the same code.
 
 **Cost.** Three syncs in a row before each acknowledgement, where there were two. On slow disks that [had calls reach their deadline](rivals-outwait-their-deadline.md). To sync the first copy beside the journal [was tried, and undone](early-marks-close-the-vault.md). The format is the same. [Two pairs](../marks-in-pairs.md) have since brought it back to two.
 
-**Test.** `damage_to_any_copy_undoes_no_marks_that_were_raised_or_read`, in `crates/chip/src/tests/pairs.rs`.
+**Test.** `damage_to_any_copies_undoes_no_marks_that_were_raised_or_read`, in `crates/chip/src/tests/marks.rs`.
 
 **Review.** An independent review read the order of the two writes, with a cut or damage at each, and found no flaw. A TPM's start writes both copies again only if it finds a last write. Otherwise its marks are inexact in any case.

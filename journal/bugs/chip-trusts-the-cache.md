@@ -10,4 +10,5 @@ A stand-in's keys had the same flaw, and another: a start that found the second 
 
 **Cost.** Up to four more syncs at a start.
 
-**Tests.** `a_start_writes_the_current_copy_again_though_it_reads_as_sound` and `a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one`. Neither plays a sync that fails.
+**Tests.** `a_start_writes_the_current_copy_again_though_it_reads_as_sound` and `a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one`.
+`a_failed_sync_a_restart_and_a_power_cut_in_any_write_lose_no_marks` plays the whole story for the marks, on a model of the cache, and fails without the fix.

@@ -14,4 +14,4 @@ Neither could fork a log or give a guess.
 **Cost.** An acceptance is one byte longer, within version 2 of the links. A box whose link fails while it asks for its seat waits up to 1 s more.
 A host can still pass off old requests for a box that sends none by its own link. That unseats nobody, but no log is handed to that box meanwhile.
 
-**Test.** The count of acceptances has lost its own, which went when reopening changed. Nearest is `a_copy_opens_only_on_the_true_acceptances_of_a_majority`. For joins, `an_old_request_to_join_that_comes_by_a_detour_does_not_displace_the_boxs_own`.
+**Test.** `an_acceptance_that_is_sent_on_in_another_seats_name_counts_for_no_other_seat`. For joins, `an_old_request_to_join_that_comes_by_a_detour_does_not_displace_the_boxs_own`.

@@ -6,4 +6,6 @@
 
 **Fix.** It divides only when more come than there is room for.
 
-That controller has since been [replaced](../three-inboxes.md), and its test went with it.
+That controller has since been [replaced](../three-inboxes.md).
+
+**Test.** `the_wait_that_is_told_stays_in_range_whatever_comes_or_stays_away` aborts in the same way if the new one's divisor may be 0.

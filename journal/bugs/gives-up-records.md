@@ -37,3 +37,4 @@ The test is `a_box_that_is_catching_up_does_not_report_erased_records_as_unavail
 The planted bug `gives-up-records` was caught by only 1 seed of 500. Some seeds now end with a leader whose store stalls while a box rebuilds, and `a_box_acknowledges_no_snapshot_without_its_chain` tells that story alone.
 
 **Since.** In [the new store](../the-store.md) a box acknowledges a snapshot once it has the chain, and may still lack older segments, which it reports. The seat and `/ready` need the same denials as before.
+On processes, `a_majority_that_lacks_records_waits_for_the_silent_boxes_that_have_them` tells the story, with segments that are damaged and then gone.

@@ -9,7 +9,7 @@ Only old segments said in their names that they lacked records. So a box with th
 **Fix.** The mark gives way to an older row whose head names the same version of the record: in memory, in a call and in a merge. A table that has a mark is folded at its next cut, and a young segment that has one says so.
 
 That left a box which had stopped over 64 old blocks earlier. It cannot learn from that block, and loads a new ledger. That could not tell whether the box's own segments were of its history, so the same run lost the same 15 keys.
-A segment has only committed entries, and only a reopening forks those. So a ledger now stands on any older segment of the era in which its own memory of terms begins, [if their terms are near](two-forks-share-an-era.md). The partition's next fold puts the record back, within a sweep of 20 hours, and peers then fetch it. Until then the account is `unavailable`. That second fix was not run on processes.
+A segment has only committed entries, and only a reopening forks those. So a ledger now stands on any older segment of the era in which its own memory of terms begins, [if their terms are near](two-forks-share-an-era.md). The partition's next fold puts the record back, within a sweep of 20 hours, and peers then fetch it. Until then the account is `unavailable`.
 
 **Limits.** A box that had also missed a reopening keeps its file, but does not believe it: its record may be one that a rollback undid.
 
@@ -17,4 +17,4 @@ A partition is also fetched whole. So if every box lacks a different record of i
 
 **Cost.** One comparison for each row that is stored or merged over another. Not measured. No format changed.
 
-**Test.** Those in `ledger/tests/missing.rs`.
+**Test.** Those in `ledger/tests/missing.rs`, and on processes `far_behind`, in `verification/released/damaged.py`. Without the second fix, 15 of its 100 keys are refused.

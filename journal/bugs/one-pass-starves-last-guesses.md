@@ -18,7 +18,7 @@ the gateway gives a pass that is blamed or much used only ten calls a second.
 Many senders together can still fill `hostile`, and [many tokens can fill `repeated`](fixed-tokens-starve-owners.md). An owner who makes over twelve calls of one kind on one token can still become `hostile`.
 A try that loses races takes four finishes at most, so that needs several such tries, or a reset that keeps losing. Signing in again ends it.
 
-**Test.** In `crates/host/src/policy/admission/`: `ten_tries_that_each_have_their_own_open_keep_their_rank`, `ten_tries_that_each_follow_a_recall_and_a_status_are_not_hostile` and
+**Test.** In `crates/host/src/policy/admission/`: `ten_tries_that_each_have_their_own_open_stay_above_the_deferred`, `ten_tries_that_each_follow_a_recall_and_a_status_are_not_hostile` and
 `one_sender_does_not_take_all_hostile_calls`. In the gateway, `one_blamed_pass_gets_only_a_ration_once_boxes_refuse_suspects`.
 
 **Review.** An independent review of the first fix found the case of the statuses.

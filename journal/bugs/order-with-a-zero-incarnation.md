@@ -11,4 +11,6 @@ those do not bear out, and of a succession that the boxes would pass over. The w
 
 **Cost.** None beyond that of [the reports in the file](reopening-ignores-survivors.md).
 
-**Test.** `no_field_of_a_charter_or_a_reopening_can_change_and_leave_its_words_alone` edits every field in turn. `an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing` has the zero.
+**Test.** `no_field_of_a_charter_or_a_reopening_can_change_and_leave_its_words_alone` edits every field in turn.
+
+**Since.** Boxes now take their voters from each other's frames, and the kernel's refusal has gone. `an_order_that_names_the_incarnation_0_stops_no_box` gives real boxes such an order.

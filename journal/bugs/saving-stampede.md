@@ -11,6 +11,6 @@ whose boxes may still seem to serve when they wake.
 
 **Cost.** A missed turn delays a saving by a round, which is 80 minutes on 45 boxes. A restart in that time replays more of the ledger.
 
-**Test.** None. In [the new store](../the-store.md) no box saves tables.
+**Test.** In [the new store](../the-store.md) no box saves tables. Its sweeps have `upkeep_that_fell_due_while_the_vault_was_closed_takes_no_box_out_of_service`, on processes.
 
 **Review.** An independent review read the turns, and watched five boxes on processes begin to save over 24 s after an outage. It found no flaw.

@@ -13,4 +13,4 @@
 
 **Review.** An independent review read the new branch and found no fault: the check of commits still comes before the order is sent, and success still takes a ready majority in its era.
 
-**Since.** An order now outlasts restarts, so the second advice has gone with its test: `one_signing_reopens_the_vault_though_the_power_fails_at_every_step`.
+**Since.** The advice after restarts is checked by `a_signing_outlasts_restarts_of_a_minority_and_after_a_power_cut_the_next_one_opens`.

@@ -10,3 +10,4 @@ We weighed splitting it. But boxes keep different rows until it is done, so a le
 **Cost.** None. Every other batch is smaller than an entry.
 
 **Test.** `the_largest_takeover_commits_and_the_fleet_serves_after_it_and_after_a_power_cut`, in the simulator. Its rows come from translated commands, and not from a converted disk.
+`takeover`, in `verification/released/damaged.py`, has real disks of 0.1.0. If a leader drops large batches again, its calls are not served.
