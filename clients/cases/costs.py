@@ -110,6 +110,15 @@ def a_typo_whose_verdict_was_never_acknowledged_is_one_guess_after_a_restart(sta
 
 
 @ALL.append
+def memos_put_no_call_in_doubt_once_the_key_has_come(stage):
+    hold_a_typo_and_restart(stage)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    stage.expect("ok", "prepare")
+    same(stage.fleet.rust("erase", stage.name, password=PASSWORD), "erased")
+    stage.expect("no_account", "replace_key", PASSWORD, NEW_KEY)
+
+
+@ALL.append
 def one_busy_site_does_not_hide_that_the_others_turn_the_pass_down(stage):
     relay = stage.relay()
     relay.is_down, relay.all_sites_hint, relay.first_hint = True, True, OVERLOAD

@@ -18,6 +18,6 @@
 
 **What stays, and is true.** A retyped try is a repeat, so it hears the present count, [as every repeat does](../../docs/history.md). Another typo may have heard the same. If other calls lock the account while its reply is lost, it hears `locked`, as any counted try does after a deletion.
 
-**Cost.** After a restart with a try in doubt, a right password that meets an erasure, a move or another write can be `unknown` once. A write then needs a new `Account`.
+**Cost.** After a restart with a try in doubt, a right password that meets an erasure, a move or another write can be `unknown` once. A write then needs a new `Account`. An independent tester found that this lasted even after a recovery. A key now ends the memos, unless a try may be counted under one: see the case `memos_put_no_call_in_doubt_once_the_key_has_come`.
 
 **Test.** The cases `a_retyped_try_that_was_counted_is_not_said_to_be_free`, `a_write_that_left_with_memos_is_not_made_anew_under_another_devices_password` and `a_retyped_try_hears_that_it_was_the_tenth_though_its_answer_is_lost`.

@@ -22,6 +22,8 @@ export class Memos {
   #own: { share: Uint8Array; memo: Uint8Array }[] = [];
   /** They stay in the store until the person has seen the result. */
   readonly #settled: Uint8Array[] = [];
+  /** A try of this account may be counted under an inherited one. */
+  #mayBeUsed = false;
   /** A box could not read a try that came with memos. */
   areUnknown = false;
 
@@ -67,6 +69,7 @@ export class Memos {
 
   /** The person is hearing the verdict on that earlier try. It still goes with this process's tries, as a known typo. */
   settleInherited(place: number): void {
+    this.#mayBeUsed = true;
     this.#settled.push(...this.#inherited.slice(place, place + 1));
   }
 
@@ -80,9 +83,12 @@ export class Memos {
     this.#remove(this.#settled.splice(0));
   }
 
-  /** The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be counted under one. */
+  /** The person has the key, or the record is gone. Inherited ones stay in memory if a known typo may be counted under one. */
   clear(): void {
     this.acknowledge();
+    // One of its own is of the try that has just ended, and any other of one in doubt.
+    this.#mayBeUsed ||= this.#own.length > 1;
+    if (!this.#mayBeUsed) this.#inherited.length = 0;
     this.#remove(this.#own.splice(0).map((it) => it.memo));
     for (const name of this.#listed) succeeds(() => this.store!.remove(name));
   }

@@ -34,6 +34,8 @@ pub struct Memos {
     own: Vec<(Share, Vec<u8>)>,
     /// They stay in the store until the person has seen the outcome.
     settled: Vec<Vec<u8>>,
+    /// A try of this process may be counted under an inherited one.
+    may_be_used: bool,
     /// A box could not read a try that came with memos.
     are_unknown: bool,
 }
@@ -45,6 +47,7 @@ impl Memos {
             inherited: Vec::new(),
             own: Vec::new(),
             settled: Vec::new(),
+            may_be_used: false,
             are_unknown: false,
         }
     }
@@ -98,6 +101,7 @@ impl Memos {
 
     /// The person is hearing the verdict on that earlier try. It still goes with this process's tries, as a known typo.
     pub fn settle_inherited(&mut self, place: u8) {
+        self.may_be_used = true;
         self.settled
             .extend(self.inherited.get(usize::from(place)).cloned());
     }
@@ -117,10 +121,13 @@ impl Memos {
         self.store.release();
     }
 
-    /// The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be
+    /// The person has the key, or the record is gone. Inherited ones stay in memory if a known typo may be
     /// counted under one.
     pub fn clear(&mut self) {
         self.acknowledge();
+        // One of its own is of the try that has just ended, and any other of one in doubt.
+        self.may_be_used |= self.own.len() > 1;
+        self.inherited.retain(|_| self.may_be_used);
         let own = self.own.drain(..).map(|(_, memo)| memo);
         for memo in own.chain(self.store.load()) {
             self.store.remove(&memo);
