@@ -10,6 +10,6 @@ An independent test of that fix had an old leader resume with an acknowledgement
 
 **Cost.** None.
 
-**A bug of the fix.** [An empty disk was not always enough.](abandoned-marks-never-fall.md)
+**A bug of the fix.** [An empty disk is not always enough.](abandoned-marks-never-fall.md)
 
 **Test.** `a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_majority`.

@@ -49,6 +49,8 @@ use crate::store::Shelf;
 
 const FORKED: &str =
     "its ledger is of a history that a rollback abandoned; empty its disk and start it again";
+/// Marks never fall, so nothing of this era could raise them.
+const FORKED_MARKS: &str = "its chip's marks are of a history that a rollback abandoned; give its seat a new chip and an empty disk";
 
 pub struct Start {
     pub keys: Arc<Keys>,
@@ -595,22 +597,15 @@ impl<H: Host> Vault<H> {
             raft.kind,
             Kind::Append(_) | Kind::Heartbeat | Kind::Snapshot(_)
         );
-        let is_above = |at: Position| at > leaders && at.is_of_a_rival_opening(leaders);
-        let halts = if own.is_of_a_rival_opening(raft) {
-            raft.backed && !is_led
-        } else if is_led || !leads || !is_above(found.marks.logs[log]) {
-            return false;
-        } else if is_above(found.copies[log]) {
-            true
-        } else {
-            // Its disk was emptied, but marks never fall. Only a later era can raise them, and the others will join it.
-            self.ask_for_a_new_era();
-            false
-        };
-        if halts {
+        let mark = found.marks.logs[log];
+        let is_outranked = leads && mark > leaders && mark.is_of_a_rival_opening(leaders);
+        let is_rival = own.is_of_a_rival_opening(raft);
+        if is_outranked && !is_led {
+            self.halt(&std::io::Error::other(FORKED_MARKS));
+        } else if is_rival && raft.backed && !is_led {
             self.halt(&std::io::Error::other(FORKED));
         }
-        true
+        is_rival || self.has_halted()
     }
 
     fn receive_parcels(&mut self, from: Seat, parcels: Vec<Parcel>) {

@@ -261,11 +261,6 @@ impl<H: Host> Vault<H> {
                 || (self.is_stuck() && self.latecomers().next().is_some()))
     }
 
-    /// It strands itself.
-    pub(super) fn ask_for_a_new_era(&mut self) {
-        self.reopener.job = self.era.checked_add(1).map(Job::Promise);
-    }
-
     fn describe(&self, era: u32, is_promised: bool) -> Stance {
         let found = &self.journal.found;
         Stance {

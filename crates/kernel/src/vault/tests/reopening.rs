@@ -255,7 +255,7 @@ fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_m
 
 /// See `journal/bugs/abandoned-marks-never-fall.md`.
 #[test]
-fn a_box_follows_no_leader_whose_opening_is_below_its_marks_and_asks_for_a_new_era() {
+fn a_box_follows_no_leader_whose_opening_is_below_its_marks_and_asks_for_a_new_chip() {
     use crate::frames::{Kind, RaftFrame};
     let abandoned = [Position {
         term: 1 << 32 | 1 << 30,
@@ -282,8 +282,11 @@ fn a_box_follows_no_leader_whose_opening_is_below_its_marks_and_asks_for_a_new_e
         };
         vault.receive(1, Frame::Log(0, LogFrame::Raft(frame)));
         assert_eq!(vault.logs[0].consensus.view().leader, None);
-        assert_eq!(vault.has_halted(), !is_emptied);
-        assert_eq!(matches!(scene.jobs()[..], [Job::Promise(2)]), is_emptied);
+        assert!(vault.status().halted.unwrap().contains("a new chip"));
+        assert!(
+            scene.jobs().is_empty(),
+            "a new era could revive that history"
+        );
     }
 }
 
