@@ -381,3 +381,22 @@ Three checks changed after that review, each after a failing run. A tester read 
 | The simulator lets a sealed `Barred` clear a call (`922f2e82`) | Such a call is rightly `refused`. It is looser than it need be: it does not ask which share was barred. |
 | The simulator signs again once too few named stand-ins run (`9fe99e79`) | Its demand had been raised for a fix that was withdrawn. At `afcb2554` it always signed again. |
 | Two probes expect `refused` of a spent budget | They had the bug's answer, `unknown`. |
+
+## `9fe99e79` and `922f2e82`
+
+An independent review read `9fe99e79` beside the same test at two earlier commits. The test restarts some stand-ins in mid-reopening.
+
+| commit | one signing must do | `9fe99e79` is |
+|---|---|---|
+| `afcb2554` | never | stricter: it must while a majority of the named run and have a say |
+| `d6d6d373` | always | **weaker.** That demand went in `4b8ef604`, since it is [the replay that an order must refuse](bugs/order-opens-again.md). `on_stand_ins_an_order_for_a_bare_majority_outlasts_a_restart` keeps its mildest case as an expected failure. |
+
+The order is offered five times, as `submit` would, and in `d6d6d373` once. The excuse for a tampered disk is narrower than in both. The kernel test of pins only gained the chip's answer.
+
+Its reviewer then made these changes, which nobody else has read yet.
+
+| change | why |
+|---|---|
+| `Barred` clears a call only if it answers that call's present share, and no other `Finish` of it is unsettled | That makes `922f2e82` strict. |
+| A try that a recall found unseen may count, if the phone sends the same share for the next version | The check was wrong, in seed 600 with amendments at `0eb9f2e5`. A right try's answer was lost, a reset came, and the try went on and was wrong. A share that the phone gives up must still never count. |
+| `a_worn_account_is_served_again…` first spends the last refill | [It would pass without its fix otherwise.](bugs/reserve-outlasts-the-attack.md) |

@@ -112,7 +112,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repair heard `changed`, and the record kept its wrong pepper](repair-counts-before-a-reset.md)
 - [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
 - [A serving fleet went over to an abandoned history by itself](renewal-returns-to-an-abandoned-history.md)
-- [Boxes of an abandoned history passed for ready](abandoned-boxes-pass-for-ready.md) \*
+- [Boxes of an abandoned history passed for ready](abandoned-boxes-pass-for-ready.md)
+- [A box of an abandoned history may need a new chip](abandoned-marks-never-fall.md) \*
 
 ## Clients
 
@@ -329,6 +330,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
 - [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
+- [One bad page kept a reopened majority from serving](lender-lags-behind-a-hole.md)
+- [A box that caught up waited for a neighbour with a slow disk](slow-neighbour-holds-up-a-fetch.md)
+- [Amendments made a box rest its TPM](amendments-make-a-tpm-rest.md)
 - [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md)
 - [On real distances, calls were refused with a majority up](refusals-with-a-majority.md)
 - [Two candidates split the vote twice, and calls were refused with a majority up](rivals-split-the-vote.md)
@@ -367,6 +371,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)
 - [One wrong try is charged by every lane](charged-five-times.md)
 - [Guessing outruns the refills](guessing-outruns-the-refills.md) \*
+- [Accounts with wrong guesses were refused for an hour after the guessing had ended](reserve-outlasts-the-attack.md)
 - [A few accounts spend everyone's extra writes](extra-writes.md)
 - [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md)
 - [Copies outrank people](copies-outrank-people.md)
