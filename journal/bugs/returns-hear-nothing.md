@@ -18,7 +18,7 @@
 So 18% fewer got their keys, to tell the others what their phones already assume, and the storm's test failed. It also refused returns that would have been served after a short wait. We took it back.
 No gateway can tell everyone at any load: a refusal costs an eighth of a try, so at eight times its limit [refusals take all its time](refusals-took-all-of-a-gateway.md).
 
-**A second attempt that failed.** "Take silence after any refusal for another refusal" made the reply needless: a phone that was told to wait at all took silence for a wait of 500 ms. These figures are from virtual time, after one refusal for 200 ms.
+**A second attempt that failed.** "Take silence after any refusal for another refusal" (f1da31b6) made the reply needless: a phone that was told to wait at all took silence for a wait of 500 ms. These figures are from virtual time, after one refusal for 200 ms.
 
 | | as it is | the attempt |
 |---|---|---|

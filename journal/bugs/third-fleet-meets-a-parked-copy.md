@@ -6,7 +6,7 @@
 
 **Cause.** The name must first leave B, and no name leaves over a parked copy.
 
-**An attempt that failed.** "Mend three faults of calls with two fleets" made the enrollment in B instead. An independent tester showed that a broken B could then get any new record, just by saying that it had a copy. We took it back.
+**An attempt that failed.** "Mend three faults of calls with two fleets" (a68f5c94) made the enrollment in B instead. An independent tester showed that a broken B could then get any new record, just by saying that it had a copy. We took it back.
 
 We dropped a `leave` that proves the key. If the copy arrived just before it, it would erase a record that C did not yet have.
 
