@@ -10,7 +10,7 @@
 
 **What is left.** A TPM that has been kept off or cut off since before the change knows no better, as with [a retired release](retired-release-unseals.md). Nor does one that runs 0.2.0. So still destroy former custodians' keys.
 
-**Built, and reverted:** "Try taking a peer's approvals only while the box serves". It stranded an honest box that had been off during both orders of an upgrade. That box gets the new epoch's key only once it has taken the approvals, and serves only with the key. `a_box_that_was_off_during_both_orders_of_an_upgrade_learns_of_them_and_returns` failed with it.
+**Built, and reverted:** `55d03ed3`, "Try taking a peer's approvals only while the box serves". It stranded an honest box that had been off during both orders of an upgrade. That box gets the new epoch's key only once it has taken the approvals, and serves only with the key. `a_box_that_was_off_during_both_orders_of_an_upgrade_learns_of_them_and_returns` failed with it.
 By reading it would not have held either: with the seed and those custodians, he can forge a ledger that seats his own keys, and be its majority.
 
 **Cost.** Two writes to each TPM for a change of custodians.

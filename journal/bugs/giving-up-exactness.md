@@ -27,7 +27,7 @@ Ten years leave about 1,000 writes to spare, so one advance for every 300 millio
 - *Hold the tenth verdict until the next advance.* A right password is answered at once, so the silence is the verdict.
 - *Advance after so many tallies.* Typos that are refunded are tallied too, and nothing limits those. Without them, the allowance is that bound already: one rollback gives back at most its burst and 25 minutes of refills.
 
-**A rationed bound was then built, and reverted:** "Try a rationed advance after every ten wrong guesses". A box advanced before it acknowledged a log's tenth tally. It could do so four times in a row, and then once in 3.7 days, which spends the 1,000 spare writes. On five software TPMs:
+**A rationed bound was then built, and reverted:** `8ad3f783`, "Try a rationed advance after every ten wrong guesses". A box advanced before it acknowledged a log's tenth tally. It could do so four times in a row, and then once in 3.7 days, which spends the 1,000 spare writes. On five software TPMs:
 
 | between the copy and the power cut | the old files |
 |---|---|

@@ -30,7 +30,7 @@ Now a box changes its TPM's approvals only on custodians' signatures, which it c
 
 Chips could anchor enough to stop each of those, but that would gain nothing. The seed also opens tickets, so one `open` with a token gives him an account's wrapped key and the means to test its password, with no epoch's key at all. And phones seal each new record to the seed. So epochs protect *copies of disks* from him, and only [a new fleet](../a-successor-fleet.md) protects a running one.
 
-**A lease was tried on a software TPM, and reverted:** "Try a lease on a release's slot, by the TPM's clock". The slot's policy ended 4 s later. After 12 s with no power the TPM still gave its contents, and it refused only once it had run that long. The attacker keeps the box off, and needs one boot, so we did not build it into the box.
+**A lease was tried on a software TPM, and reverted:** `be5e8692`, "Try a lease on a release's slot, by the TPM's clock". The slot's policy ended 4 s later. After 12 s with no power the TPM still gave its contents, and it refused only once it had run that long. The attacker keeps the box off, and needs one boot, so we did not build it into the box.
 Nor can any rule inside one machine do it. A machine that was off is the same whether or not its release was retired meanwhile, and in one case it must start. So it would have to need its peers, as below.
 
 **For the seed itself nothing was built.** Phones seal their calls to a key that follows from it, and every fleet file that an app has shipped must go on working. So its holder is a box to those phones until they have another key, and that is a move to a new fleet.

@@ -17,7 +17,7 @@
 | A copy under a key of the account's own, which is erased on arrival | This would do. But the key must be in every earlier image, so it takes a tree of keys that is punctured at each move. The old fleet also needs a new kind of row, and the move three new messages. |
 | The phone waits between `park` and `leave` | An image from before the `park` undoes both. |
 
-**Built, for TPMs, and reverted:** "Try advancing the TPM before a parked copy is acknowledged". A `park` counted like an amendment, so no order could undo it, and the old fleet repeats its voucher for ever. The key then outlived an order that gave up exactness.
+**Built, for TPMs, and reverted:** `a5660b8c`, "Try advancing the TPM before a parked copy is acknowledged". A `park` counted like an amendment, so no order could undo it, and the old fleet repeats its voucher for ever. The key then outlived an order that gave up exactness.
 But ten moves took ten writes on a TPM. Parks can share one, but a phone waits only 10 s, and a write every 10 s wears a chip out in 58 days. Anyone with tokens could keep that up, and destroy every key. It does nothing for stand-ins.
 
 **It does not reduce to the two limits,** though it takes one of them. Those undo what the new fleet acknowledged, and this also loses a key that the old fleet had kept for years. Once a move ends with no chip's write, the key must follow from the old fleet as it is and the new one as it was. That leaves two ways, and neither is built:

@@ -7,17 +7,16 @@ use hushvault_protocol::wire::{Answer, Objection};
 use hushvault_protocol::{AccountId, Version};
 
 use super::finish::seal;
-use super::ticket::Ticket;
 use crate::base::{PublicKey, Signature};
 use crate::keys::Keys;
 use crate::ledger::moves::{Parking, Step};
 use crate::ledger::record::NO_VERSION;
-use crate::requests::{Asked, Mover, Moving};
+use crate::requests::{Asked, Moving};
 
 pub(super) fn check(
     keys: &Keys,
     name: &AccountId,
-    ticket: &Ticket,
+    scope: Scope,
     asked: Move,
 ) -> Result<Moving, Objection> {
     let (account, mut moving) = (keys.hash(name), Moving::default());
@@ -26,7 +25,6 @@ pub(super) fn check(
         let is_genuine = PublicKey(from.root.0).signed(&digest, &Signature(signature));
         (is_genuine.then(|| keys.lineage(account, &from))).ok_or(Objection::Voucher)
     };
-    let scope = ticket.scope;
     (moving.may_evict, moving.may_lock) = (scope.may_evict(), scope.may_lock());
     moving.asked = match asked {
         Move::Park {
@@ -36,8 +34,7 @@ pub(super) fn check(
             record,
         } => {
             let voucher = (keys.lineage(account, &from), here(Some(id)));
-            let mover = Mover::id(ticket.grant().expiry, ticket.token);
-            let record = seal(keys, account, NO_VERSION, mover, record)?;
+            let record = seal(keys, account, NO_VERSION, *id, record)?;
             Asked::Step(Step::Park(Parking { voucher, version }, record))
         }
         Move::Leave {
