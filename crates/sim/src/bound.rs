@@ -240,6 +240,33 @@ mod tests {
         world.run_until(patience, is_back).unwrap()
     }
 
+    /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Five advances in 125 minutes never overdraw the ration.
+    #[test]
+    #[ignore = "slow"]
+    #[should_panic(expected = "known issue")]
+    fn long_cuts_beside_endless_elections_leave_a_tpm_for_ten_years() {
+        let mut world = forgetful();
+        let (began, mut floors) = (world.now(), vec![world.machines[0].hardware.floor()]);
+        come_back_log_by_log(&mut world, &mut floors);
+        while world.now() < began + 125 * MINUTE {
+            if let Some(leader) = world.status(1).unwrap().logs[0].leader {
+                let ways = world.ways_around(&[leader.into()]);
+                let witness = (usize::from(leader) + 1) % 5;
+                let has_another = |world: &World| {
+                    let now = world.status(witness).unwrap().logs[0].leader;
+                    now.is_some_and(|it| it != leader)
+                };
+                world.network.cut(&ways);
+                world.run_until(RECOVERY, has_another).unwrap();
+                world.heal(&ways);
+            }
+            world.run_for(millis(100)).unwrap();
+            floors.push(world.machines[0].hardware.floor());
+        }
+        let writes = in_ten_years(floors, world.now() - began);
+        assert!(writes < 500_000, "known issue: {writes} writes");
+    }
+
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Here the logs' clocks run true.
     #[test]
     #[ignore = "slow"]
