@@ -9,4 +9,7 @@ We dropped refusing the retirement: a dead box would keep its seat for ever.
 
 **Cost.** With a page lost, a stolen box's epoch stays until that second order, even if the page was lost before.
 
-**Test.** `a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_rotation`.
+**Test.** `a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_rotation` and `a_removal_drops_no_epoch_while_a_page_is_lacking_either`. The first fix missed the removal of a seat, with which the next tester lost keys again.
+
+**Still open.** That tester also retired a box that had missed a whole rotation. The others had dropped its epoch before the page went bad, so only the retired chip had the key. To start that box again, in place of the order, loses nothing.
+No attempt has been built. The boxes could refuse such a retirement until custodians have given the records up by a rotation. `a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy` is expected to fail.

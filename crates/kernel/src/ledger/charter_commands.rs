@@ -50,14 +50,14 @@ impl Ledger {
         })
     }
 
-    /// Of log 0. Whether a retired chip's disk may still open, and custodians have ordered no rotation since.
+    /// Of log 0. Whether a retired or removed chip's disk may still open, and custodians have ordered no rotation since.
     pub(crate) fn spares_a_retired_disk(&self) -> bool {
         let (epochs, mut newest_first) =
             (&self.in_force.epochs, self.charter_commands.iter().rev());
         let is_a_retirement = newest_first.find_map(|(_, command)| match command {
-            CharterCommand::HandedOver { .. } => Some(true),
+            CharterCommand::HandedOver { .. } | CharterCommand::StepBegun { .. } => Some(true),
             CharterCommand::Amend(it) => match it.order.change {
-                Provision::NewChip { .. } => Some(true),
+                Provision::NewChip { .. } | Provision::Seats(_) => Some(true),
                 Provision::Rotate => Some(false),
                 _ => None,
             },

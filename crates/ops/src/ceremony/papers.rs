@@ -329,12 +329,13 @@ impl OrderFile {
             Paper::Former(_) => bail!(FormerReopening::VOID),
             Paper::Amendment(signed) => {
                 let turn = Turn::at(admins);
-                let amended = amend(admins, &turn, signed).await;
-                turn.release().await;
-                amended?;
-                if retires_a_release(&signed.order, &self.status()?.in_force) {
-                    await_erasure(admins, signed.order.serial).await?;
+                let must_erase = retires_a_release(&signed.order, &self.status()?.in_force);
+                let mut done = amend(admins, &turn, signed).await;
+                if done.is_ok() && must_erase {
+                    done = await_erasure(admins, &turn, signed.order.serial).await;
                 }
+                turn.release().await;
+                done?;
                 await_effect(admins, &signed.order, patience, show).await
             }
         }
@@ -639,10 +640,12 @@ async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InFor
 
 /// One TPM that still unseals for a retired release is enough to exploit it, so every chip that may have the secrets
 /// must say that its own does not, whether or not it has a vote yet.
-async fn await_erasure(admins: &Admins, serial: u32) -> Result<()> {
+async fn await_erasure(admins: &Admins, turn: &Turn<'_>, serial: u32) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (_, in_force) = look(admins).await?;
+        // A box on that release stays ready until then, and a restart would count on it.
+        turn.claim(&voters(&in_force.charter)).await;
         let seats = in_force.keyholders().map(|(seat, _)| seat);
         let (mut left, mut at_work) = (BTreeSet::from_iter(seats), false);
         for (_, report) in admins.signed_reports(None).await {
@@ -680,9 +683,13 @@ fn ends_the_majority(amendment: &Amendment, charter: &Charter, statuses: &[Statu
 /// An order that can take a box away takes the restarts' lock. Boxes that do not answer hold it up no more than they do otherwise.
 async fn meets_a_restart(turn: &Turn<'_>, amendment: &Amendment, charter: &Charter) -> bool {
     use Provision::{NewChip, Releases, Seats};
-    let seats = Vec::from_iter(charter.all_seats().map(usize::from));
+    let seats = voters(charter);
     matches!(amendment.change, NewChip { .. } | Seats(_) | Releases(_))
         && turn.claim(&seats).await.refused > seats.len() / 2
+}
+
+fn voters(charter: &Charter) -> Vec<usize> {
+    charter.all_seats().map(usize::from).collect()
 }
 
 async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {

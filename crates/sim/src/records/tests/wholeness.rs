@@ -425,8 +425,58 @@ fn a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_
     world.install(seat, 1, hardware).unwrap();
     let are_on_no_box = |world: &World| says(world, 0).whole;
     assert_eq!(world.run_until(seconds(180), are_on_no_box), Ok(true));
-    let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > its_last;
+    stays_until_an_order(&mut world, its_last);
+}
+
+fn stays_until_an_order(world: &mut World, epoch: u32) {
+    let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > epoch;
     assert_eq!(world.run_until(seconds(60), is_dropped), Ok(false));
-    assert!(offer(&mut world, Provision::Rotate));
+    assert!(offer(world, Provision::Rotate));
     assert_eq!(world.run_until(seconds(60), is_dropped), Ok(true));
+}
+
+/// The boxes that stay cannot know what a removed one's disk has by now.
+#[test]
+#[ignore = "slow"]
+fn a_removal_drops_no_epoch_while_a_page_is_lacking_either() {
+    let mut world = crate::ailments::tests::calm_with(0, 5, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.cut_all_power();
+    (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    world.start_and_order().unwrap();
+    assert_eq!(world.run_until(seconds(120), World::all_ready), Ok(true));
+    let their_last = says(&world, 0).in_force.epochs.dropped;
+    let shrink = keeping(&world, [0, 1, 2]);
+    assert!(offer(&mut world, shrink));
+    let has_shrunk = |world: &World| says(world, 0).in_force.charter.size() == 3;
+    assert_eq!(world.run_until(seconds(120), has_shrunk), Ok(true));
+    stays_until_an_order(&mut world, their_last);
+}
+
+/// Only its chip has the key of its disk's epoch.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.kill(2);
+    world.machines[2].retired = true;
+    world.run_for(seconds(5)).unwrap();
+    let its_last = says(&world, 0).in_force.epochs.current.number();
+    assert!(offer(&mut world, Provision::Rotate));
+    let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > its_last;
+    assert_eq!(world.run_until(seconds(120), is_dropped), Ok(true));
+    world.cut_all_power();
+    (0..2).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    world.start_and_order().unwrap();
+    let serve = |world: &World| (0..2).all(|it| says(world, it).ready);
+    assert_eq!(world.run_until(seconds(120), serve), Ok(true));
+    world.run_for(seconds(5)).unwrap();
+    assert!(!says(&world, 0).whole);
+    assert!(!offer(&mut world, new_chip(2)), "known issue");
 }

@@ -23,6 +23,11 @@ fn keeper_of(one: &LocalBox) -> Pid {
     process_with("--keep-marks", &format!("PPid:\t{}\n", one.pid()))
 }
 
+pub(super) fn tpm_of(rig: &Rig, number: usize) -> Pid {
+    let state = format!("dir={}/tpm", rig.folder().home(number).display());
+    process_with(&state, "swtpm")
+}
+
 async fn all_stop(rig: &Rig) {
     eventually("the boxes have stopped", async || {
         !rig.boxes().iter().any(LocalBox::is_alive)
@@ -173,8 +178,7 @@ async fn a_box_whose_keeper_dies_as_it_stops_makes_the_last_write_too() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
     let (one, keeper) = (&rig.boxes()[4], keeper_of(&rig.boxes()[4]));
-    let state = format!("dir={}/tpm", rig.folder().home(4).display());
-    let tpm = process_with(&state, "swtpm");
+    let tpm = tpm_of(&rig, 4);
     kill_process(tpm, Signal::STOP).unwrap();
     kill_process(Pid::from_raw(one.pid() as i32).unwrap(), Signal::INT).unwrap();
     std::thread::sleep(std::time::Duration::from_millis(100));

@@ -6,9 +6,10 @@ use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::charter::Charter;
 use hushvault_lab::local::wait_until_ready;
 use hushvault_ops::ceremony::KeyKind;
+use rustix::process::{Signal, kill_process};
 
 use super::*;
-use crate::custodians::{signed, submit};
+use crate::custodians::{command, signed, submit};
 
 /// The fleet's release with one more byte. It runs the same, but measures differently.
 fn altered(rig: &Rig) -> (PathBuf, String) {
@@ -165,6 +166,35 @@ async fn no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade() {
     stdout_of(submit(&rig, &files));
     last.restart().unwrap();
     rig.all_seated().await;
+}
+
+/// See `journal/bugs/order-beside-a-restart.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn no_box_is_restarted_while_a_slow_tpm_has_yet_to_retire_its_release() {
+    let rig = Rig::five().await;
+    let (first, (program, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
+    let both = format!("releases --release 1:{first} --release 2:{second}");
+    stdout_of(order(&rig, &both, &FOUNDERS));
+    upgrade(&rig, &rig.boxes()[..4], &program).await;
+    let retire = format!("releases --release 2:{second}");
+    let file = signed(&rig, "retirement", &retire, &FOUNDERS);
+    let mut submit = hushvault(format!("order submit --dir . {file}").split(' '));
+    submit.current_dir(rig.folder().path());
+
+    let tpm = super::endings::tpm_of(&rig, 4);
+    kill_process(tpm, Signal::STOP).unwrap();
+    let submitting = std::thread::spawn(move || run(&mut submit, ""));
+    eventually("every log has the order", async || {
+        let status = rig.boxes()[0].status().await.unwrap();
+        status.logs.iter().all(|log| log.amendments == 2)
+    })
+    .await;
+    let restart = "fleet restart --dir . --only 0 --margin 0 --patience 2 --command false";
+    let restarted = command(&rig, restart);
+    kill_process(tpm, Signal::CONT).unwrap();
+    submitting.join().unwrap();
+    assert_fails(&restarted, "it is not safe to restart box 0");
 }
 
 /// No report shows whether such a chip has had the secrets.
