@@ -35,7 +35,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md)
 - [Small damage lost more than its own rows](bad-page-hides-a-good-one.md)
 - [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
-- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md)
+- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md) \*
 - [A repeated merge removed its sound output, and then met damage](merge-removes-its-last-output.md)
 - [Blocks that were kept for a lost page kept locked records](blocks-beneath-a-lost-page.md)
 - [A box can pass for whole though a record that is back in force is blank](blank-outlives-a-rollback.md) \*
@@ -269,7 +269,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
-- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md)
+- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
 - [A box with a hung disk kept a damaged majority from serving](hung-box-claims-to-be-whole.md)
 - [After a rollback, one lost page kept a fifth of all accounts waiting](lost-page-blocks-a-relocking.md)
 - [An upgrade stopped if every box lacked a record from 0.1.0](upgrade-stops-at-missing-records.md)

@@ -35,9 +35,9 @@ While a store waits for room, its checks, listings and removals overtake the wri
 
 **How it showed.** An independent test restarted a box in the middle of a turn, with room for 1.6 segments. Another log took the turn, filled the disk beside the abandoned part, and waited for good.
 
-**Fix.** While it takes turns, a box removes each unfinished segment that has no turn. A part may have the last copy of a page, so it does that only while some peer's kernel says that it has no hole.
-We dropped resuming the part first: peers may have replaced that file, and a merge may come out under another name.
+**Open, after an attempt that lost keys.** In `54e58262` a box that was short of room removed each unfinished segment that had no turn, while some peer said that it had no hole. On a really full disk it then came back.
+An independent tester lost 34 keys with that. A truncated segment passed for an unfinished one, and the peers had not yet noticed their own bad page. A peer's word shows only what it last read, so we undid the fix.
 
-**Cost.** That part is fetched or merged again. With no whole peer the box waits for room, and says so.
+We had dropped resuming the part first: peers may have replaced that file, and a merge may come out under another name.
 
-**Test.** `a_box_that_is_short_of_room_removes_an_abandoned_part_unless_no_peer_is_whole`. By hand, on a really full disk, a box was killed beside three parts in turn. It came back with the fix, and not without.
+**Test.** `a_box_that_is_short_of_room_removes_an_abandoned_part` is expected to fail.

@@ -1,7 +1,7 @@
 //! On a nearly full disk, segments are written one at a time.
 //!
 //! A new segment frees the one that it replaces only once it is whole. If five logs each began a merge or a fetch, their
-//! parts could fill the disk for good. So could a part that is left when a restart or a silent peer ends a turn.
+//! parts could fill the disk for good.
 
 use std::collections::VecDeque;
 
@@ -54,12 +54,6 @@ impl<M> Room<M> {
         name.partition.is_none()
             || self.is_ample_for(name.size.saturating_mul(PAGE as u64))
             || *self.turn.get_or_insert(Turn::Fetch(name)) == Turn::Fetch(name)
-    }
-
-    /// Whether this segment, if it is unfinished, takes room that the one whose turn it is may need.
-    pub fn is_in_the_way(&self, name: Name) -> bool {
-        !self.is_ample_for(name.size.saturating_mul(PAGE as u64))
-            && self.turn != Some(Turn::Fetch(name))
     }
 
     pub fn fetched(&mut self, name: Name) -> Option<M> {

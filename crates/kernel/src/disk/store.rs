@@ -272,21 +272,6 @@ impl<D: Disk> StoreWorker<D> {
         self.disk.remove(&name.to_string())
     }
 
-    /// Removes a segment if a merge or a fetch has left it unfinished. One that fails to be read stays.
-    pub fn remove_part(&mut self, name: Name) -> io::Result<()> {
-        let page = |number| {
-            self.disk
-                .read(&name.to_string(), number * PAGE as u64, PAGE)
-        };
-        // A merge writes the first page last, and a fetch writes it first.
-        let last =
-            Segment::open(&self.disk, &self.keys, name).map_or(0, |it| it.summary().pages() - 1);
-        match page(last).is_ok_and(|it| it.iter().all(|byte| *byte == 0)) {
-            true => self.remove(name),
-            false => Ok(()),
-        }
-    }
-
     /// Reads the whole file.
     pub fn survey(&mut self, name: Name) -> Survey {
         let (disk, keys) = (&self.disk, &*self.keys);

@@ -396,7 +396,6 @@ impl Replica {
         self.storage.lost = (wholeness == Wholeness::WholeButForTheLost)
             .then(|| self.stock().holes())
             .flatten();
-        self.storage.is_whole_elsewhere = offers_more;
         let was_level = !self.consensus.abstains() && !offers_more;
         let votes = self.has_been_whole || wholeness.has_caught_up() || was_level;
         self.consensus.abstain(!votes);

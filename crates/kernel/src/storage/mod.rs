@@ -50,8 +50,6 @@ pub(crate) struct Storage {
     pub stranded: Option<u64>,
     /// Its holes, if they are on every box.
     pub lost: Option<Holes>,
-    /// Some peer's kernel has lately said that it has no hole.
-    pub is_whole_elsewhere: bool,
     /// Where the last segment that opened here ends, of those from beyond the ledger.
     last_opened_cut: Position,
     pub gleanings: Gleanings,
@@ -291,11 +289,6 @@ impl Files<'_> {
     /// Whether this box has a copy of it in a later epoch, and no peer has a page more.
     pub fn has_resealed(&self, name: &Name) -> bool {
         self.storage.lost.is_some() && self.ledger.store.has_resealed(name)
-    }
-
-    /// Whether some peer holds every record, so that no part of a file here is a last copy.
-    pub fn is_whole_elsewhere(&self) -> bool {
-        self.storage.is_whole_elsewhere
     }
 
     /// Whether the ledger could learn from this block, by its name.

@@ -29,8 +29,6 @@ pub enum Task {
     },
     List,
     Remove(Vec<Name>),
-    /// Those of these segments that are unfinished.
-    RemoveParts(Vec<Name>),
     /// Writes the log's mark of doubt, or removes it.
     Doubt(bool),
 }
@@ -65,9 +63,7 @@ impl Job {
         match self {
             Self::Vault(job) => job.is_urgent(),
             Self::Upkeep(_, Task::Scrub { is_urgent, .. }) => *is_urgent,
-            Self::Upkeep(_, task) => {
-                !matches!(task, Task::List | Task::Remove(_) | Task::RemoveParts(_))
-            }
+            Self::Upkeep(_, task) => !matches!(task, Task::List | Task::Remove(_)),
         }
     }
 
@@ -78,16 +74,14 @@ impl Job {
             Self::Upkeep(_, Task::Scrub { name, is_urgent }) => {
                 *is_urgent || name.partition.is_some()
             }
-            Self::Upkeep(_, task) => {
-                matches!(task, Task::List | Task::Remove(_) | Task::RemoveParts(_))
-            }
+            Self::Upkeep(_, task) => matches!(task, Task::List | Task::Remove(_)),
             Self::Vault(_) => false,
         }
     }
 
     /// Leaves those files to a later look.
     pub fn spare(&mut self, is_spared: impl Fn(&str) -> bool) {
-        if let Self::Upkeep(_, Task::Remove(names) | Task::RemoveParts(names)) = self {
+        if let Self::Upkeep(_, Task::Remove(names)) = self {
             names.retain(|it| !is_spared(&it.to_string()));
         }
     }
@@ -142,7 +136,6 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             return Ok(Done::Listed(own.into_values().collect(), is_marked));
         }
         Task::Remove(names) => names.into_iter().try_for_each(|it| store.remove(it))?,
-        Task::RemoveParts(names) => names.into_iter().try_for_each(|it| store.remove_part(it))?,
         Task::Doubt(true) => {
             disk.write(&doubt, 0, b"the next start reads every page of this log\n")?;
             disk.sync(&doubt)?

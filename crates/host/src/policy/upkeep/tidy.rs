@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Task;
 use crate::kernel::Files;
-use crate::kernel::segments::{Name, Partition};
+use crate::kernel::segments::Name;
 use crate::policy::context::Context;
 use crate::policy::tuning::{FILES_PER_TIDY_TICK, TIDY_TICKS};
 
@@ -46,13 +46,6 @@ impl Tidy {
             cx.store(files.log(), Task::Remove(due));
         }
         unused.retain(|it| it.partition.is_some());
-        let own = files.segments(Partition::ALL);
-        let short = own.iter().filter(|it| it.is_short()).map(|it| it.name());
-        let mut parts = Vec::from_iter(short.chain(unused.iter().copied()));
-        parts.retain(|it| files.is_whole_elsewhere() && cx.shared.room.is_in_the_way(*it));
-        if !parts.is_empty() {
-            cx.store(files.log(), Task::RemoveParts(parts));
-        }
         (self.needless, self.spare) = (needless, Some(unused));
     }
 }
