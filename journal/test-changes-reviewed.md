@@ -400,3 +400,28 @@ Its reviewer then made these changes, which nobody else has read yet.
 | `Barred` clears a call only if it answers that call's present share, and no other `Finish` of it is unsettled | That makes `922f2e82` strict. |
 | A try that a recall found unseen may count, if the phone sends the same share for the next version | The check was wrong, in seed 600 with amendments at `0eb9f2e5`. A right try's answer was lost, a reset came, and the try went on and was wrong. A share that the phone gives up must still never count. |
 | `a_worn_account_is_served_again…` first spends the last refill | [It would pass without its fix otherwise.](bugs/reserve-outlasts-the-attack.md) |
+
+## From 0eb9f2e5 to b98a36d9
+
+An independent review read every change to an existing test, and ran none. The two TPM tests have their timing back, and `make.py` repeats nothing. All others are as strict but these.
+
+| change | what was lost |
+|---|---|
+| Two tests of false dates are expected to fail | [Their fix was undone.](bugs/clock-set-back-revives-tokens.md) One no longer tries format 5, and `a_box_that_has_had_no_calls…` went with the pacing, though it should pass without. |
+| `a_box_without_marks…` names only the copies in reach | It still steers round [a second signing](bugs/second-signing.md), which has its own expected failure. |
+| A token with no `pepper_tag` enrolls | A wrong pepper can again spoil a new record of such a token, as in 0.2.0. |
+| The simulator lets a recalled share count if it is sent again | It does so for any version, and should ask which. |
+| Two planted bugs break several guards at once | They no longer show that one broken guard is caught. |
+
+It also read the README's limits. Six had a fix left to try, and are now among the open bugs:
+
+| limit | left to try |
+|---|---|
+| A fleet that 0.2.0 converted | On TPMs, believe an era that no inexact order follows. |
+| False dates | A box's nonce in the token, which the phone carries. |
+| A start among fast clocks | Ask running peers for the last agreed time. |
+| A move out of 0.2.0 | Any number of copies, charged to the budget for writes. |
+| Fresh tokens | A puzzle, or shedding at gateways. |
+| Receipts that cannot be changed | A second folder. |
+
+One check changed after that review, and after a failing run. Seed 91 with amendments damaged all five disks, and a held try was never tallied. `demand_tallies` now compares each log by itself, where it compared their sum. It excuses a log only if most disks were tampered with and every box agrees that some of its rows are lost. In that seed the other four logs have every tally.

@@ -266,6 +266,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## A majority that did not serve
 
+- [A rebuilding box waited for a neighbour that it no longer asked](wait-for-a-silent-neighbour.md)
 - [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)

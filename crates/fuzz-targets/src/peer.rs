@@ -118,7 +118,7 @@ fn rare_batches() -> Vec<Vec<u8>> {
             order,
         )),
         // `Relocked` and `DeleteIn`.
-        encode(&(24_u8, 0_u8, stamps)),
+        encode(&(24_u8, 0_u8, stamps, 0_u8)),
         encode(&(26_u8, 0_u8, ending)),
     ];
     let start = encode(&([0_u8; 8], 0_u8, seen, stamps, 1_u8));

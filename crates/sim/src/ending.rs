@@ -233,10 +233,22 @@ impl World {
 
     /// Every wrong try that was compared must reach the count with no further call, or a tenth would erase nothing.
     pub fn demand_tallies(&mut self) -> Checked {
-        let tallies = |it: &Status| it.logs.iter().map(|log| log.wrong_guesses).sum::<u64>();
+        let are_tallied = |world: &Self, log: usize| {
+            let statuses = world.statuses();
+            let own = || statuses.iter().map(|it| &it.logs[log]);
+            let is_here = |it| world.keys.hash(&super::clients::account_id(it)).home() == log;
+            let compared = world.wiretap.comparisons().filter(|it| is_here(it.0));
+            // An account whose row is on no box can be neither counted nor served.
+            let has_losses = world.operator.may_have_lost_records
+                && own().all(|it| {
+                    it.wholeness == Some(hushvault_kernel::Wholeness::WholeButForTheLost)
+                });
+            let tallies = own().map(|it| it.wrong_guesses).max();
+            tallies.is_some() && has_losses || tallies >= Some(compared.map(|it| it.1).sum())
+        };
         self.demand(
             &broken(3, "a wrong try was compared, and never put on the count"),
-            |world| world.statuses().iter().map(tallies).max() >= Some(world.wiretap.comparisons()),
+            |world| (0..LOGS).all(|log| are_tallied(world, log)),
         )
     }
 

@@ -198,9 +198,9 @@ impl Wiretap {
             .extend(self.replay.closed.drain(..).map(|account| account.0));
     }
 
-    /// How many wrong tries the lanes have compared.
-    pub fn comparisons(&self) -> u64 {
-        self.compared.values().map(|it| it.len() as u64).sum()
+    /// How many wrong tries the lanes have compared, by account.
+    pub fn comparisons(&self) -> impl Iterator<Item = (usize, u64)> {
+        (self.compared.iter()).map(|(account, it)| (*account, it.len() as u64))
     }
 
     /// How many of these wrong tries, by account, can never be refunded.

@@ -99,7 +99,9 @@ impl Source {
     ) -> bool {
         let can_import =
             |it: &&Seat| cx.linked.contains(it) && !cx.shared.links.is_sluggish(cx, **it);
-        let ahead = self.importers.iter().filter(can_import);
+        // One that has let a request go unanswered has been put behind the far ones, and is not asked in time again.
+        let prompt = self.peers.iter().take_while(|it| cx.is_in_this_site(**it));
+        let ahead = prompt.filter(|it| self.importers.contains(it) && can_import(it));
         let ahead = ahead.count() as u32;
         !cx.is_in_this_site(from)
             && bytes > cx.tuning.segment_bytes as u64 / 32

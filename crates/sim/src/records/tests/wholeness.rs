@@ -1,5 +1,7 @@
 //! No box passes for a copy that it is not. See `journal/wholeness.md`.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use hushvault_kernel::amendment::Provision;
 use hushvault_kernel::seating::Target;
 use hushvault_ops::ceremony::Custodian;
@@ -458,10 +460,13 @@ fn a_removal_drops_no_epoch_while_a_page_is_lacking_either() {
     (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
     world.start_and_order().unwrap();
     assert_eq!(world.run_until(seconds(120), World::all_ready), Ok(true));
+    let are_whole = |world: &World| (0..5).all(|it| says(world, it).whole);
+    assert_eq!(world.run_until(seconds(180), are_whole), Ok(true));
+    world.run_for(seconds(5)).unwrap();
     let their_last = says(&world, 0).in_force.epochs.dropped;
     let shrink = keeping(&world, [0, 1, 2]);
     assert!(offer(&mut world, shrink));
-    let has_shrunk = |world: &World| says(world, 0).in_force.charter.size() == 3;
+    let has_shrunk = |world: &World| seats(world) == 3;
     assert_eq!(world.run_until(seconds(120), has_shrunk), Ok(true));
     stays_until_an_order(&mut world, their_last);
 }
