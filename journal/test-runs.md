@@ -232,3 +232,10 @@ The slowest were `fork-lends-its-segments` (seed 440), `tpm-start-keeps-old-mark
 
 **Eras.** The released tests had come to allow a wasted era. Of 75 foundings and 225 reopenings of five boxes on full cores, none wasted one. `a_founding_and_each_calm_reopening_take_one_era` now demands that on processes, and fails if boxes draft at once.
 The tests of a survivor's commit no longer found fleets until one suits. One set-up in `hostile/forks.rs` still repeats its reopening, and `metrics_show_the_distances…` its round if a leader has moved.
+
+## The first testers' scripts, at 0eb9f2e5
+
+Of 72 scripts that showed bugs in 0.2.0, 62 passed. The one for the README's test command was left to CI.
+
+Eight still showed an open bug or a limit: giving up exactness, a successor's rollback, the second signing, rival writes, a fleet that is left out, the library of 0.1.0, a change without its receipt, and another keypad's digits.
+Two could not finish their set-up. One enrolled with no `pepper_tag`, which has since been allowed again. The other's reopening is now refused for having two histories. A port of it then heard `locked`, and an independent review found that the port keeps its demand.
