@@ -238,4 +238,4 @@ The tests of a survivor's commit no longer found fleets until one suits. One set
 Of 72 scripts that showed bugs in 0.2.0, 62 passed. The one for the README's test command was left to CI.
 
 Eight still showed an open bug or a limit: giving up exactness, a successor's rollback, the second signing, rival writes, a fleet that is left out, the library of 0.1.0, a change without its receipt, and another keypad's digits.
-Two could not finish their set-up. One enrolled with no `pepper_tag`, which has since been allowed again. The other's reopening is now refused for having two histories. A port of it then heard `locked`, and an independent review found that the port keeps its demand.
+Two could not finish their set-up. One needs writes under a wrong pepper, which are now denied. It has not been ported. The other's reopening is now refused for having two histories. A port of it then heard `locked`, and an independent review found that the port keeps its demand.
