@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
 import time
@@ -26,6 +27,22 @@ def wait(what: str, holds: Callable[[], object], patience_s: int = PATIENCE_S) -
         time.sleep(0.005)
 
 
+@contextmanager
+def awaiting_heirs() -> Iterator[int]:
+    """Gives a descriptor to pass on, and at the end waits until no process has it.
+
+    Boxes die a moment after `up`, and a TPM takes its last write after that.
+    """
+    ours, theirs = os.pipe()
+    try:
+        yield theirs
+    finally:
+        os.close(theirs)
+        have_ended = select.select([ours], [], [], PATIENCE_S)[0]
+        os.close(ours)
+    assert have_ended, "a process has outlived the command that started it"
+
+
 class Fleet:
     def __init__(self, programs: Path, folder: Path, chip: str) -> None:
         self.program = programs / "hushvault"
@@ -38,10 +55,13 @@ class Fleet:
 
     @contextmanager
     def begun(self, *words: object, stdin: str = "") -> Iterator[subprocess.Popen[str]]:
-        """Runs a command until the block ends, and then kills it."""
+        """Runs a command until the block ends. Then kills it, and waits for all that it started."""
         command = [str(word) for word in (self.program, *words)]
-        pipe = subprocess.PIPE
-        with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT, text=True) as process:
+        pipe, both = subprocess.PIPE, subprocess.STDOUT
+        with (
+            awaiting_heirs() as heirloom,
+            subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=both, text=True, pass_fds=[heirloom]) as process,
+        ):
             try:
                 assert process.stdin
                 process.stdin.write(stdin)

@@ -311,8 +311,6 @@ def main() -> None:
     out.mkdir()
     folder = out / "test-fleet"
     accounts = make(Fleet(args.programs, folder, chip), out, args.tpm, args.closed)
-    # The boxes die a moment after `up`, and a TPM takes its last write after that.
-    time.sleep(3)
     # `up` writes these anew, and they name this machine's paths.
     for pattern in ("*/*/log", "*/*/config.toml", "boxes.json", "gateways.json", "lock"):
         for file in folder.glob(pattern):
