@@ -427,3 +427,9 @@ It also read the README's limits. Six had a fix left to try, and are now among t
 One check changed after that review, and after a failing run. Seed 91 with amendments damaged all five disks, and a held try was never tallied. `demand_tallies` now compares each log by itself, where it compared their sum. It excuses a log only if most disks were tampered with and every box agrees that some of its rows are lost. In that seed the other four logs have every tally.
 
 **A second review did not approve that check.** It thought the old one wrong, but the new one excuses a whole log for one lost page, and believes the boxes about the loss. Nor has anyone shown that the try was on a lost account. The check should excuse only accounts that are unreadable everywhere, and demand their count once the row is back.
+
+## Demands that were restored
+
+These changes follow the two reviews above.
+
+**The tallies.** [Seed 91's try was on an account that no disk had,](bugs/tally-of-a-lost-row.md) and was tallied two seconds after that row was put back. `demand_tallies` now wants one box that satisfies every log. It reads the disks itself, and excuses only the untallied comparisons of such an account.

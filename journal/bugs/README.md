@@ -494,3 +494,4 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [The soak's runner ran out of files](soak-runs-out-of-files.md)
 - [The fleet that 0.2.0 makes for the tests could lack its unsettled change](fixture-is-settled.md)
 - [A software TPM wrote to a folder that a test was removing](tpm-outlives-its-test.md)
+- [The simulator demanded the tally of an account that was on no disk](tally-of-a-lost-row.md)

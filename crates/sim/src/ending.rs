@@ -9,7 +9,7 @@ use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::{LOGS, Status};
 
 use super::agenda::{millis, seconds};
-use super::clients::{Call, Guess, Manner, Op};
+use super::clients::{Call, Guess, Manner, Op, account_id};
 use super::hardware::Image;
 use super::machine::{Machine, Tampered};
 use super::plan::Plot;
@@ -232,24 +232,40 @@ impl World {
     }
 
     /// Every wrong try that was compared must reach the count with no further call, or a tenth would erase nothing.
+    ///
+    /// A tally needs its account's row. So if the wait is in vain, and the operator may have destroyed every copy of a
+    /// row, the disks are searched for it.
     pub fn demand_tallies(&mut self) -> Checked {
-        let are_tallied = |world: &Self, log: usize| {
-            let statuses = world.statuses();
-            let own = || statuses.iter().map(|it| &it.logs[log]);
-            let is_here = |it| world.keys.hash(&super::clients::account_id(it)).home() == log;
-            let compared = world.wiretap.comparisons().filter(|it| is_here(it.0));
-            // An account whose row is on no box can be neither counted nor served.
-            let has_losses = world.operator.may_have_lost_records
-                && own().all(|it| {
-                    it.wholeness == Some(hushvault_kernel::Wholeness::WholeButForTheLost)
-                });
-            let tallies = own().map(|it| it.wrong_guesses).max();
-            tallies.is_some() && has_losses || tallies >= Some(compared.map(|it| it.1).sum())
+        if self.run_until(PATIENCE, |world| world.has_tallied(|_| 0))? {
+            return Ok(());
+        }
+        let excused = |account| match self.operator.may_have_lost_records {
+            true if self.is_unreadable_everywhere(account) => self.untallied(account),
+            _ => 0,
         };
-        self.demand(
-            &broken(3, "a wrong try was compared, and never put on the count"),
-            |world| (0..LOGS).all(|log| are_tallied(world, log)),
-        )
+        if !self.has_tallied(excused) {
+            let what = broken(3, "a wrong try was compared, and never put on the count");
+            return Err(format!("{what}\n{}", self.describe_fleet()));
+        }
+        self.note("a wrong try waited for a row that was on no disk");
+        Ok(())
+    }
+
+    /// Whether one box has, in every log, the tallies of all comparisons but so many of each account's.
+    pub fn has_tallied(&self, excused: impl Fn(usize) -> u64) -> bool {
+        let mut due = [0; LOGS];
+        for (account, compared) in self.wiretap.comparisons() {
+            due[self.keys.hash(&account_id(account)).home()] += compared - excused(account);
+        }
+        let has_all = |it: &Status| (0..LOGS).all(|log| it.logs[log].wrong_guesses >= due[log]);
+        self.statuses().iter().any(has_all)
+    }
+
+    /// Those that it has had tallied are not excused, or they would make up for another account's.
+    pub fn untallied(&self, account: usize) -> u64 {
+        let compared = self.wiretap.comparisons().find(|it| it.0 == account);
+        let (tallied, _) = self.wiretap.replay.head(&account_id(account));
+        compared.map_or(0, |it| it.1.saturating_sub(tallied.into()))
     }
 
     /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.

@@ -11,6 +11,7 @@ use hushvault_kernel::segments::Name;
 use hushvault_kernel::{Found, Journal, StoreWorker};
 use hushvault_twin::inside;
 
+use super::clients::account_id;
 use super::hardware::Hardware;
 use super::world::World;
 
@@ -67,6 +68,19 @@ impl World {
         let keys = &self.inspection(copy).keys;
         let opened = Journal::open(copy.clone(), copy.clone(), keys, [0; 32]);
         opened.expect("it was mended").1
+    }
+
+    /// It reads the disks of all boxes that run, and takes no box's word.
+    pub fn is_unreadable_everywhere(&self, account: usize) -> bool {
+        let account = account_id(account);
+        let (_, changed) = self.wiretap.replay.head(&account);
+        let log = self.keys.hash(&account).home();
+        self.running().iter().all(|it| {
+            let disk = self.machines[it.machine].hardware.duplicate();
+            let checkpoint = self.journal_of(&disk).checkpoint(log);
+            let keys = &self.inspection(&disk).twin_keys;
+            inside::has_lost_row(keys, &disk, checkpoint, &account, changed)
+        })
     }
 
     /// See [`inside::restart`].

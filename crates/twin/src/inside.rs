@@ -10,9 +10,9 @@ use std::io;
 
 use hushvault_kernel::hardware as real;
 use hushvault_kernel::keys::Membership;
-use hushvault_protocol::Version;
 use hushvault_protocol::envelope::{AnswerKey, Envelope};
 use hushvault_protocol::wire::{Finish, Purpose};
+use hushvault_protocol::{AccountId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -120,6 +120,21 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
 pub fn restart(keys: &Keys, disk: &impl real::Disk, log: usize, checkpoint: u64) -> (u64, usize) {
     let ledger = Ledger::resume(log, disk, keys, checkpoint);
     (ledger.through(), ledger.store.gaps().len())
+}
+
+/// Whether a start from this disk could not read the account, whose row last changed in the entry `changed`.
+pub fn has_lost_row(
+    keys: &Keys,
+    disk: &impl real::Disk,
+    checkpoint: u64,
+    account: &AccountId,
+    changed: u64,
+) -> bool {
+    let account = keys.hash(account);
+    let ledger = Ledger::resume(account.home(), disk, keys, checkpoint);
+    let read = ledger.store.shelf().look_up(account, None).finish(disk);
+    // A later change is still in the journal, and so in memory.
+    changed <= ledger.through() && ledger.recent_head(account).is_none() && read.is_err()
 }
 
 impl<D: real::Disk> Disk for D {

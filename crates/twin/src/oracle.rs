@@ -46,7 +46,7 @@ impl Oracle {
     }
 
     /// The head that was in force after this entry, and all before it.
-    fn until(&self, account: AccountHash, index: u64) -> &[(u64, Head)] {
+    pub fn until(&self, account: AccountHash, index: u64) -> &[(u64, Head)] {
         let all = self.heads.get(&account).map_or(&[][..], Vec::as_slice);
         &all[..all.partition_point(|(made, _)| *made <= index)]
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
-use hushvault_protocol::{GUESSES, Version};
+use hushvault_protocol::{AccountId, GUESSES, Version};
 
 use super::witnessed;
 use crate::base::hardware::Position;
@@ -224,6 +224,18 @@ impl Replay {
             self.false_head = self.false_head.or(oracle.check_forgotten(ledger).err());
         }
         Ok(applied)
+    }
+
+    /// How many guesses the account has lost, and the entry of its home log that last changed it.
+    pub fn head(&self, account: &AccountId) -> (u8, u64) {
+        let account = self.keys.hash(account);
+        let last = self.logs[account.home()]
+            .oracle
+            .until(account, u64::MAX)
+            .last();
+        last.map_or((0, 0), |(made, head)| {
+            (GUESSES - head.guesses_left(), *made)
+        })
     }
 
     /// Whether that log awaits a takeover, and how many rows its lane has.

@@ -1,4 +1,5 @@
 mod last_copies;
+mod tallies;
 mod uneven_ledgers;
 mod wholeness;
 
