@@ -4,7 +4,7 @@
 
 **Cause.** A merge began by removing any file of its name.
 
-**Fix.** It writes over the file. One name means the same bytes, so a merge that stops has changed nothing.
+**Fix.** It writes over the file. One name [nearly always](shorter-layout-leaves-a-tail.md) means the same bytes, so a merge that stops has changed nothing.
 
 **Cost.** None. A merge makes one call less.
 

@@ -254,7 +254,13 @@ impl<D: Disk> StoreWorker<D> {
         }
         self.disk.sync(&name.to_string())?;
         Segment::restore_summary(&mut self.disk, &self.keys, name)?;
-        Ok(self.survey(name))
+        let survey = self.survey(name);
+        if let Some(Content::Segment(segment)) = &survey.content
+            && segment.was_found_sound()
+        {
+            segment.clear_tail(&mut self.disk)?;
+        }
+        Ok(survey)
     }
 
     /// A survey, after which a first page that the disk cannot read is written anew. No peer can take the file without.

@@ -57,6 +57,20 @@ impl Segment {
         Ok(())
     }
 
+    /// Zeroes the rows that a longer layout of its name has left beyond its end, where no purge looks. It must be sound.
+    pub(crate) fn clear_tail(&self, disk: &mut impl Disk) -> io::Result<()> {
+        let span = |page: u64| Span::open(&self.sealer, page - 1, &self.read(disk, page, 1));
+        let end = self.summary.pages();
+        let pages = (end..).map_while(span).count();
+        // Under the summary of a shorter layout, they could be the rest of this one.
+        let is_last = |it: Span| it.keys.end == self.partition.keys().end;
+        if pages > 0 && span(self.summary.row_pages).is_some_and(is_last) {
+            disk.write(&self.file, end * PAGE as u64, &vec![0; pages * PAGE])?;
+            disk.sync(&self.file)?;
+        }
+        Ok(())
+    }
+
     /// `None` unless the last page of rows opens. If others do not, the counts are too low, and it does without a filter.
     fn summarize(&self, disk: &impl Disk) -> Option<Summary> {
         let (mut summary, mut is_exact) = (Summary::default(), true);

@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::base::hardware::Position;
+use crate::disk::store::StoreWorker;
 use crate::fixtures::{MemoryDisk, context};
 use crate::keys::{AccountHash, TryId};
 
@@ -243,4 +244,40 @@ fn every_account_is_in_one_partition_whatever_their_number() {
             assert!(keys.start <= start && start <= key && key < end && end <= keys.end);
         }
     }
+}
+
+/// See `journal/bugs/shorter-layout-leaves-a-tail.md`.
+#[test]
+fn no_row_is_left_behind_a_segment_that_is_written_or_fetched_over_a_longer_layout() {
+    for is_fetched in [false, true] {
+        let (mut disk, mut peer) = (MemoryDisk::default(), MemoryDisk::default());
+        let mut model = accounts(200, &mut dice(1));
+        let write = |disk: &mut _, model: &_| write_planned(disk, name(OLD, 9), model, 0).unwrap();
+        let long = write(&mut disk, &model);
+        (0..60).for_each(|_| drop(model.pop_first()));
+        let short = write(if is_fetched { &mut peer } else { &mut disk }, &model);
+        if is_fetched {
+            let mut worker = StoreWorker::new(disk, context(1).keys);
+            worker.patch(short.name, 0, &peer.0[short.file()]).unwrap();
+            worker.finish(short.name).unwrap();
+            disk = worker.disk;
+        }
+        assert!(short.name == long.name && short.summary.pages() + 1 < long.summary.pages());
+        let (mut rows, pages) = (0, &disk.0[short.file()][..]);
+        Segment::each_row_in(keys(), short.name, (0, pages), |_| rows += 1);
+        assert_eq!((rows, short.scrub(&disk)), (model.len(), vec![]));
+    }
+}
+
+#[test]
+fn the_first_page_of_a_shorter_layout_costs_a_longer_one_no_row() {
+    let (mut disk, mut peer) = (MemoryDisk::default(), MemoryDisk::default());
+    let [long, short] = [(&mut disk, 200), (&mut peer, 100)].map(|(disk, rows)| {
+        write_planned(disk, name(OLD, 9), &accounts(rows, &mut dice(1)), 0).unwrap()
+    });
+    let mut worker = StoreWorker::new(disk, context(1).keys);
+    let first = &peer.0[short.file()][..PAGE];
+    worker.patch(short.name, 0, first).unwrap();
+    worker.finish(short.name).unwrap();
+    assert!(long.scrub(&worker.disk).is_empty());
 }

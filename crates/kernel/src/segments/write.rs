@@ -31,7 +31,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// A file of that name is written over, with the same bytes. So it loses nothing if a merge meets damage midway.
+    /// A file of that name is written over, so it loses nothing if a merge meets damage midway.
     ///
     /// Its size is set from `planned_bytes`, which is about the sum of [`Row::bytes`].
     /// Too many waste room, and too few cost reads.
@@ -130,6 +130,7 @@ impl Writer {
         self.add(disk, Part::Summary, &[&encode(&self.segment.summary)])?;
         self.write(disk)?;
         disk.sync(&self.segment.file)?;
+        self.segment.clear_tail(disk)?;
         self.segment.note(Finding::Read(self.flaws));
         Ok(self.segment)
     }
