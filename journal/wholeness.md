@@ -34,7 +34,7 @@ So it follows the log, which it must in order to use its peers' segments, and ad
 A box that has been whole, and meets damage later, goes on voting. It holds all that it acknowledges, and counts as no copy until it is mended.
 
 **Seats.** No seat is removed, handed over or given a new chip unless a majority of what remains counts as a copy. That is checked when the order comes, when a step begins, and again before each log changes its voters.
-There is one exception. Boxes that have their votes and share a hole may retire the chip of a box that is down. Otherwise one dead box and one lost page would freeze the seats for ever. That takes the custodians' order, and the dead box's files stay readable only [until the rotation that follows has ended](bugs/lost-page-stalls-a-rotation.md).
+There is one exception. Boxes that have their votes and share a hole may retire the chip of a box that is down. Otherwise one dead box and one lost page would freeze the seats for ever. That takes the custodians' order, and [only a `rotate` order gives the dead box's files up](bugs/retirement-erases-the-last-copy.md).
 
 **Beside release 0.2.0.** An inventory begins with two bytes that 0.2.0 reads as a frame to ignore, so no format is needed and the fix works at once. An old box counts as a copy if it says that it has swept into a rotated epoch, which it does only with no gap.
 In a fleet that has never rotated, a new leader changes no seat until a majority is upgraded. For an old peer's holes the kernel takes its own host's word, in format 5 only. An old leader still steps by the old rule.

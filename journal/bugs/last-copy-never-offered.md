@@ -10,4 +10,4 @@ All boxes said that they were ready, and the accounts in those pages went unserv
 **Cost.** Not measured.
 
 **Test.** `verification/faults/run --boxes 5 --seed 1208206 --scenes ragged_pages` leaves 3,466 calls unserved without the fix, and none with it. CI has `a_segment_that_has_lost_its_first_page_still_lends_the_last_copy_of_another`, on processes.
-**That also passes with this fix taken out,** so today's store mends its case in another way too, which was not traced.
+That also passes with this fix taken out, since a box with a gap now mends its own spare segments, and then stands on them. `a_box_offers_its_peers_a_segment_that_it_cannot_open_itself` fails without it.

@@ -11,5 +11,29 @@ We dropped refusing the retirement: a dead box would keep its seat for ever.
 
 **Test.** `a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_rotation` and `a_removal_drops_no_epoch_while_a_page_is_lacking_either`. The first fix missed the removal of a seat, with which the next tester lost keys again.
 
-**Still open.** That tester also retired a box that had missed a whole rotation. The others had dropped its epoch before the page went bad, so only the retired chip had the key. To start that box again, in place of the order, loses nothing.
-No attempt has been built. The boxes could refuse such a retirement until custodians have given the records up by a rotation. `a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy` is expected to fail.
+## A box that had missed a rotation
+
+**How it showed.** That tester also retired a box that had missed a whole rotation, and lost the keys of that page. `fleet status` then said to start a box from a disk that no chip could open.
+
+**Cause.** The others had dropped that disk's epoch before the page went bad, so only the retired chip had the key.
+
+**Fix.** While the boxes that stay lack a page, and some chip has yet to erase a dropped epoch, they refuse to retire one. To start the stopped box mends the page. A stolen one can still go, once custodians have given its disk up by ordering `rotate`.
+That order counts only if it came while the box that judges was serving with holes. Otherwise the very rotation that was missed would pass for it.
+
+We dropped two options by reasoning. To rotate past no lost page without an order does not help, since this epoch was dropped while every page was sound. To count any `rotate` that has not yet ended would take a routine one for consent, if a page went bad during it.
+
+**Cost.** One more order, and another if every box restarts between the two. The fleet knows only that *some* chip has missed a rotation, so it also asks that for a box that missed none. Nothing that is stored or sent has changed, and a box of 0.2.0 still takes the retirement.
+
+**Test.** `a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy` and `such_a_box_is_retired_once_custodians_have_given_its_disk_up`. On processes the tester's order is now refused, and is taken after `rotate`.
+
+## An order of seats took a rotation back
+
+**How it showed.** An independent review saw that any order of seats after a `rotate` made the boxes spare the epoch again, though it retired no chip.
+
+**Cause.** The rule went by the kind of the last order.
+
+**Fix.** A ledger notes how many chips had left at the last `rotate`, and spares only the epochs of those that left later. A replay finds that number again, so it is not stored.
+
+**Cost.** None.
+
+**Test.** The two tests of the first fix now give such an order too. Both fail without this fix, and both fail if no epoch is spared.

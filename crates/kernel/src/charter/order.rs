@@ -292,6 +292,10 @@ pub enum OrderError {
         "too few of the boxes that stay have shown that they hold every record; wait until `fleet status` shows them ready, and finish any upgrade"
     )]
     TooFewCopies,
+    #[error(
+        "that box may have the last copy of some records, which only its own chip opens; start it again, or order `rotate` to give that copy up for good, and then draft this order again"
+    )]
+    MayHaveTheLastCopy,
     #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]
     NotReady,
 }

@@ -313,8 +313,7 @@ impl Ledger {
             .into_iter()
             .skip(self.charter_commands.len())
         {
-            self.in_force.apply(&enacted.1);
-            self.charter_commands.push(enacted);
+            self.follow(enacted);
         }
         notes.lanes.iter().for_each(|it| self.lanes.learn(it));
         self.store.changes = Plain::default();

@@ -20,17 +20,23 @@ impl Ledger {
         let is_second =
             matches!(**command, CharterCommand::Claimed(tenure, _) if self.claim(tenure).is_some());
         if self.in_force.allows(&command) && !is_second {
-            self.in_force.apply(&command);
-            let enacted = (self.through(), CharterCommand::clone(&command));
-            self.charter_commands.push(enacted);
+            self.follow((self.through(), CharterCommand::clone(&command)));
         }
+    }
+
+    /// For one that this log has allowed.
+    pub(super) fn follow(&mut self, enacted: Enacted) {
+        self.in_force.apply(&enacted.1);
+        if matches!(&enacted.1, CharterCommand::Amend(it) if it.order.change == Provision::Rotate) {
+            self.disks_given_up = self.in_force.epochs.departed.len();
+        }
+        self.charter_commands.push(enacted);
     }
 
     #[cfg(test)]
     pub(crate) fn forge(&mut self, charter: crate::charter::Charter, command: CharterCommand) {
         self.in_force.charter = charter;
-        self.in_force.apply(&command);
-        self.charter_commands.push((self.through(), command));
+        self.follow((self.through(), command));
     }
 
     pub(crate) fn in_force(&self) -> &InForce {
@@ -52,18 +58,9 @@ impl Ledger {
 
     /// Of log 0. Whether a retired or removed chip's disk may still open, and custodians have ordered no rotation since.
     pub(crate) fn spares_a_retired_disk(&self) -> bool {
-        let (epochs, mut newest_first) =
-            (&self.in_force.epochs, self.charter_commands.iter().rev());
-        let is_a_retirement = newest_first.find_map(|(_, command)| match command {
-            CharterCommand::HandedOver { .. } | CharterCommand::StepBegun { .. } => Some(true),
-            CharterCommand::Amend(it) => match it.order.change {
-                Provision::NewChip { .. } | Provision::Seats(_) => Some(true),
-                Provision::Rotate => Some(false),
-                _ => None,
-            },
-            _ => None,
-        });
-        is_a_retirement == Some(true) && epochs.departed.iter().any(|it| it.1 >= epochs.dropped)
+        let epochs = &self.in_force.epochs;
+        let mut since = epochs.departed.iter().skip(self.disks_given_up);
+        since.any(|(_, last)| *last >= epochs.dropped)
     }
 
     /// Whether a later entry than this one has replaced the list of issuers.

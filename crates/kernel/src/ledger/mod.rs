@@ -96,6 +96,8 @@ pub struct Ledger {
     epoch: Epoch,
     batch: Circumstances,
     // No ruling depends on the rest.
+    /// How many chips had left the fleet when custodians last ordered a rotation.
+    disks_given_up: usize,
     last_tallies: LastTallies,
     feed: Feed,
     /// Accounts with an [`untold`] write, each with an entry at or after its beginning.
@@ -152,6 +154,7 @@ impl Ledger {
             open: Open::after(Position::GENESIS),
             found_damage: false,
             charter_commands: Vec::new(),
+            disks_given_up: 0,
             in_force: keys.founding().clone(),
             founders_allowance: keys.founding().charter.allowance / LOGS as u64,
             open_to_all: 0,

@@ -14,6 +14,7 @@ use super::Vault;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
 use crate::base::{LOGS, Seat};
+use crate::charter::amendment::Provision;
 use crate::charter::formats::AFTER_0_2_0;
 use crate::charter::order::Incarnation;
 use crate::context::host::Host;
@@ -27,6 +28,8 @@ pub(super) struct Census {
     /// When each box last said that all its records are under a rotated key. Release 0.2.0 says so only if it has no gap.
     swept: BTreeMap<Seat, Duration>,
     lasting: [Option<Lasting>; LOGS],
+    /// The last amendment from before this box began to serve with holes that an absent one may fill.
+    lacks_since_serial: Option<u32>,
     last_told: Option<([Stock; LOGS], Service)>,
     next_round: Duration,
 }
@@ -196,6 +199,12 @@ impl<H: Host> Vault<H> {
         }
     }
 
+    /// Whether custodians have ordered a rotation while this incarnation has served with holes.
+    pub(super) fn are_holes_given_up(&self) -> bool {
+        let mut since = (self.census.lacks_since_serial.iter()).flat_map(|it| self.amendments(*it));
+        since.any(|it| it.order.change == Provision::Rotate)
+    }
+
     pub(super) fn abstains(&self) -> bool {
         self.logs.iter().any(|log| log.consensus.abstains())
     }
@@ -209,6 +218,12 @@ impl<H: Host> Vault<H> {
         let stocks = self.logs.each_ref().map(|log| log.stock());
         let wholeness = std::array::from_fn(|log| self.take_stock(log, stocks[log]));
         let service = self.own_service(wholeness);
+        let (serial, since) = (self.in_force().serial(), self.census.lacks_since_serial);
+        self.census.lacks_since_serial = match service {
+            Service::None => since,
+            Service::Votes => since.or(Some(serial)),
+            Service::VotesAsACopy => None,
+        };
         // A hung disk can lend nothing, and peers with holes would wait for it.
         let is_hung = self.stall == Some(Stall::Hung);
         let stocks = stocks.map(|it| match it {

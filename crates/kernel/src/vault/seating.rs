@@ -97,7 +97,11 @@ impl<H: Host> Vault<H> {
             _ => None,
         };
         next.is_some_and(|it| {
-            self.serves() && self.could_serve(&it).is_ok() && self.keeps_enough_copies(&it, since)
+            self.serves()
+                && self
+                    .could_serve(&it)
+                    .and(self.keeps_enough_copies(&it, since))
+                    .is_ok()
         })
     }
 
@@ -147,16 +151,24 @@ impl<H: Host> Vault<H> {
     }
 
     /// Whether the chips that `next` keeps have a majority of copies, by what their boxes have said since that time.
-    fn keeps_enough_copies(&self, next: &InForce, since: Duration) -> bool {
+    fn keeps_enough_copies(&self, next: &InForce, since: Duration) -> Result<(), OrderError> {
+        let (now, seats) = (self.in_force(), || next.counted().map(|it| it.seat));
+        let most_give = |least| self.count(seats(), least, since) >= next.charter.majority();
         // A dead box might have had a page that all others lack. It would keep them from ever being whole, and so from
-        // replacing it. Its files stay of use, since no epoch is dropped while a page is lacking.
-        let retired = next.retired.iter().skip(self.in_force().retired.len());
-        let are_down = retired.map(|(seat, _)| !self.is_up(*seat));
-        let least = match are_down.min() {
-            Some(true) => Service::Votes,
-            _ => Service::VotesAsACopy,
-        };
-        self.count(next.counted().map(|it| it.seat), least, since) >= next.charter.majority()
+        // replacing it. So it may go, and its disk's epoch is spared: see `Ledger::spares_a_retired_disk`.
+        let retired = next.retired.iter().skip(now.retired.len());
+        let are_down = retired.map(|(seat, _)| !self.is_up(*seat)).min() == Some(true);
+        // But if it has missed a rotation, only its own chip has that key.
+        let may_have_missed_one = now.epochs.gone < now.epochs.dropped;
+        if most_give(Service::VotesAsACopy) {
+            Ok(())
+        } else if !are_down || !most_give(Service::Votes) {
+            Err(OrderError::TooFewCopies)
+        } else if may_have_missed_one && !self.are_holes_given_up() {
+            Err(OrderError::MayHaveTheLastCopy)
+        } else {
+            Ok(())
+        }
     }
 
     /// Its seat is being removed.
@@ -175,11 +187,8 @@ impl<H: Host> Vault<H> {
         if staying.len() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
-        let (now, is_safe) = (
-            self.in_force(),
-            self.keeps_enough_copies(next, Duration::ZERO),
-        );
-        let copies = is_safe.then_some(()).ok_or(OrderError::TooFewCopies);
+        let now = self.in_force();
+        let copies = self.keeps_enough_copies(next, Duration::ZERO);
         if next.retired.len() == now.retired.len() {
             // An order that only adds seats, or calls a change off, gives nothing up.
             let gives_up = next

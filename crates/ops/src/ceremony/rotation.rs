@@ -70,7 +70,7 @@ impl fmt::Display for Rotation {
         }
         if self.has_losses && self.departed.iter().any(|it| it.1 >= self.dropped_below) {
             f.write_str(
-                "\nA retired chip's disk may have the records that are on no box. Start a box from that disk, or order a rotation to give them up for good.",
+                "\nA retired chip's disk may have the records that are on no box. Start a box from that disk, which opens unless it missed a rotation. Its epochs stay until the records are back, or a rotation that was ordered after the retirement gives them up for good.",
             )?;
         }
         if let Some(next) = self.next {

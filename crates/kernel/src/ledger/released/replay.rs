@@ -184,8 +184,7 @@ impl Replayed {
         let totals = &mut ledger.standing.totals;
         match fact {
             OldFact::Enacted(enacted) => {
-                ledger.in_force.apply(&enacted.1);
-                ledger.charter_commands.push(*enacted);
+                ledger.follow(*enacted);
             }
             OldFact::Refilled(guesses, refunds) => {
                 (totals.refills, totals.refilled) = (totals.refills + 1, totals.refilled + guesses);

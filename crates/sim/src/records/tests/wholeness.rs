@@ -7,6 +7,7 @@ use hushvault_kernel::seating::Target;
 use hushvault_ops::ceremony::Custodian;
 
 use super::*;
+use crate::hardware::Hardware;
 
 const CRAWL: u64 = 100;
 
@@ -297,6 +298,30 @@ fn a_rotation_ends_though_a_page_is_on_no_box() {
     }
 }
 
+/// See `journal/bugs/bad-sector-stalls-a-rotation.md`.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn a_rotation_ends_though_a_page_that_is_on_no_box_lies_in_a_bad_sector_of_one() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.cut_all_power();
+    (0..3).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    let disk = &world.machines[0].hardware;
+    let is_old = |it: &String| it.starts_with("segment") && Name::parse(it).unwrap().is_old();
+    disk.get_bad_sectors(disk.image().into_keys().filter(is_old).collect());
+    world.start_and_order().unwrap();
+    let serve = |world: &World| (0..3).all(|it| says(world, it).ready);
+    assert_eq!(world.run_until(seconds(180), serve), Ok(true));
+    let before = says(&world, 0).in_force.epochs.current.number();
+    assert!(offer(&mut world, Provision::Rotate));
+    let has_ended = |world: &World| says(world, 0).in_force.epochs.dropped > before;
+    let ends = world.run_until(seconds(120), has_ended).unwrap();
+    assert!(ends, "known issue");
+}
+
 #[test]
 #[ignore = "slow"]
 fn files_that_are_known_to_be_lost_keep_no_box_from_its_seat_while_another_is_down() {
@@ -346,6 +371,31 @@ fn a_whole_box_that_misses_the_reopening_takes_the_place_of_a_slow_one() {
     world.start(2).unwrap();
     let serves = world.run_until(seconds(30), |world| says(world, 2).ready);
     assert!(serves.unwrap());
+}
+
+/// See `journal/bugs/last-copy-never-offered.md`.
+#[test]
+#[ignore = "slow"]
+fn a_box_offers_its_peers_a_segment_that_it_cannot_open_itself() {
+    in_calm_fleets(1, |world| {
+        world.enroll_and_age()?;
+        world.cut_all_power();
+        (1..5).for_each(|index| drop(take_segments(world, index)));
+        let mut remnants = take_segments(world, 0);
+        // Without its last page of rows, no first page can be made anew.
+        remnants.retain(|name, _| Name::parse(name).unwrap().is_old());
+        for file in remnants.values_mut() {
+            file.chunks_mut(PAGE).for_each(|page| page[0] ^= 1);
+        }
+        world.edit_disk(0, |image| image.extend(remnants.clone()));
+        world.start_and_order()?;
+        let has_come = |world: &World| {
+            let disk = &world.machines[1].hardware;
+            remnants.keys().any(|name| disk.file(name).is_some())
+        };
+        assert!(world.run_until(seconds(60), has_come)?);
+        Ok(())
+    });
 }
 
 /// See `journal/bugs/hung-box-claims-to-be-whole.md`.
@@ -431,7 +481,7 @@ fn a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_
     assert_eq!(world.run_until(seconds(120), serve), Ok(true));
     world.run_for(seconds(5)).unwrap();
     let its_last = says(&world, 0).in_force.epochs.dropped;
-    let hardware = crate::hardware::Hardware::new(&mut world.dice);
+    let hardware = Hardware::new(&mut world.dice);
     let (seat, chip) = (2, hardware.public_key());
     assert!(offer(&mut world, Provision::NewChip { seat, chip }));
     world.run_for(seconds(5)).unwrap();
@@ -445,6 +495,12 @@ fn stays_until_an_order(world: &mut World, epoch: u32) {
     let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > epoch;
     assert_eq!(world.run_until(seconds(60), is_dropped), Ok(false));
     assert!(offer(world, Provision::Rotate));
+    // An order that retires no chip takes nothing back.
+    let serial = says(world, 0).in_force.serial();
+    let is_in_force = |world: &World| says(world, 0).in_force.serial() > serial;
+    assert_eq!(world.run_until(seconds(5), is_in_force), Ok(true));
+    let same_seats = Provision::Seats(says(world, 0).in_force.target);
+    assert!(offer(world, same_seats));
     assert_eq!(world.run_until(seconds(60), is_dropped), Ok(true));
 }
 
@@ -471,15 +527,12 @@ fn a_removal_drops_no_epoch_while_a_page_is_lacking_either() {
     stays_until_an_order(&mut world, their_last);
 }
 
-/// Only its chip has the key of its disk's epoch.
-#[test]
-#[ignore = "slow"]
-#[should_panic(expected = "known issue")]
-fn a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy() {
+/// Box 2 has missed a rotation, so only its chip has the key of its disk. Then a page goes bad on both others.
+fn with_the_last_copy_in_a_dropped_epoch() -> (World, Vec<usize>) {
     let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
         (it.block_facts, it.tuning) = (1, Tuning::default())
     });
-    world.enroll_and_age().unwrap();
+    let accounts = world.enroll_and_age().unwrap();
     world.kill(2);
     world.machines[2].retired = true;
     world.run_for(seconds(5)).unwrap();
@@ -494,5 +547,33 @@ fn a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy() {
     assert_eq!(world.run_until(seconds(120), serve), Ok(true));
     world.run_for(seconds(5)).unwrap();
     assert!(!says(&world, 0).whole);
-    assert!(!offer(&mut world, new_chip(2)), "known issue");
+    (world, accounts)
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy() {
+    let (mut world, accounts) = with_the_last_copy_in_a_dropped_epoch();
+    assert!(!offer(&mut world, new_chip(2)));
+    world.machines[2].retired = false;
+    world.start(2).unwrap();
+    let are_whole = |world: &World| (0..3).all(|it| says(world, it).whole);
+    assert_eq!(world.run_until(seconds(180), are_whole), Ok(true));
+    world.demand_keys(&accounts).unwrap();
+}
+
+/// It may have been stolen.
+#[test]
+#[ignore = "slow"]
+fn such_a_box_is_retired_once_custodians_have_given_its_disk_up() {
+    let (mut world, _) = with_the_last_copy_in_a_dropped_epoch();
+    assert!(offer(&mut world, Provision::TopUp { guesses: 1 }));
+    world.run_for(seconds(5)).unwrap();
+    assert!(!offer(&mut world, new_chip(2)));
+    assert!(offer(&mut world, Provision::Rotate));
+    world.run_for(seconds(30)).unwrap();
+    let (seat, chip) = (2, Hardware::new(&mut world.dice).public_key());
+    assert!(offer(&mut world, Provision::NewChip { seat, chip }));
+    let is_retired = |world: &World| says(world, 0).in_force.retired.len() == 1;
+    assert_eq!(world.run_until(seconds(10), is_retired), Ok(true));
 }

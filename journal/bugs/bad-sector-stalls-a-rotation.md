@@ -1,0 +1,9 @@
+# A bad sector under a lost page stalls a rotation
+
+**How it showed.** An independent review found it by reading, and the simulator shows it. A page is spoiled on every box, and one box's disk gives an error for it. No box then [reseals](lost-page-stalls-a-rotation.md) that segment, so the old epoch's key is never dropped. Everyone else is served.
+
+**Cause.** A read that fails proves no loss, since the page may yet be read, and be the last copy.
+
+**Still open.** Nothing was built. A reseal that went past a failed read [has destroyed keys](lost-page-stalls-a-rotation.md#a-passing-read-error-in-a-reseal-destroyed-another-page), and no length of time shows that an error will last. It would take an order of the custodians that names the page. Until then, `RotationStalled` fires, and that disk must be mended or replaced.
+
+**Test.** `a_rotation_ends_though_a_page_that_is_on_no_box_lies_in_a_bad_sector_of_one` is expected to fail.
