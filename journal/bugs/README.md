@@ -35,9 +35,11 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md)
 - [Small damage lost more than its own rows](bad-page-hides-a-good-one.md)
 - [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
-- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md) \*
+- [A bad sector under a lost page stalls a rotation](bad-sector-stalls-a-rotation.md) \*
+- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md)
 - [A repeated merge removed its sound output, and then met damage](merge-removes-its-last-output.md)
-- [Blocks that were kept for a lost page kept locked records](blocks-beneath-a-lost-page.md)
+- [A segment that was written over a longer one left records behind its end](shorter-layout-leaves-a-tail.md)
+- [Blocks that were kept for a lost page kept locked records](blocks-beneath-a-lost-page.md) \*
 - [A box can pass for whole though a record that is back in force is blank](blank-outlives-a-rollback.md) \*
 - [A locked record stayed in the files for two days](locked-record-lingers.md)
 - [A box that was long away dropped entries that only its journal had](long-absence-discards-a-copy.md) \*
@@ -105,6 +107,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
 - [A lane read one row for ever, and a wrong try stayed off the count](forgetting-never-ends.md)
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)
+- [A box that has restarted into a closed vault keeps its journal](closed-vault-keeps-its-journal.md) \*
 - [A quiet box kept a swept block until its next flush](swept-block-waits-for-a-flush.md)
 - [A right guess could make a box multiply the identity](right-guess-multiplies-the-identity.md)
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
@@ -273,6 +276,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
 - [A box with a hung disk kept a damaged majority from serving](hung-box-claims-to-be-whole.md)
 - [After a rollback, one lost page kept a fifth of all accounts waiting](lost-page-blocks-a-relocking.md)
+- [After a rollback, lost pages can still keep a log's accounts waiting](relocking-waits-for-its-lists.md) \*
 - [An upgrade stopped if every box lacked a record from 0.1.0](upgrade-stops-at-missing-records.md)
 - [A wiped box waited for its peers' scrub, if a block was spoiled on all of them](spoiled-block-is-lent-in-vain.md)
 - [A stray file kept an epoch's key from being erased](stray-file-keeps-a-key.md)

@@ -29,6 +29,6 @@ An independent review saw that only a box which *served* began a new journal. In
 
 **Fix.** It needs only its own logs of this era. Such a renewal does not count as contact, so it changes nothing in how a TPM's writes are shared.
 
-**Cost.** A box that is cut off writes one small file every five minutes. One that has *restarted* into a closed vault still renews nothing: its journal is the copy that a reopening needs.
+**Cost.** A box that is cut off writes one small file every five minutes. One that has *restarted* into a closed vault [still renews nothing](closed-vault-keeps-its-journal.md): its journal is the copy that a reopening needs.
 
 **Test.** `a_box_that_is_cut_off_goes_on_renewing_its_journal_and_keeps_its_copy`.

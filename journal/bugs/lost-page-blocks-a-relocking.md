@@ -14,6 +14,6 @@
 
 **Cost.** Up to 21 bytes for each, in every block of that lane, for good. Each request looks through five lists that are nearly always empty. Format 6 changed.
 
-**Limits.** A lane keeps at most 1,024. Beyond that home still waits, as it does for a list of tombstones that no box can read, since that could name any account.
+**Limits.** A lane keeps at most 1,024. Beyond that home [still waits](relocking-waits-for-its-lists.md), as it does for a list of tombstones that no box can read, since that could name any account.
 
 **Test.** `an_account_on_a_lost_page_holds_up_no_other_and_is_locked_if_the_page_returns`, and the next.

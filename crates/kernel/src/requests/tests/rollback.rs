@@ -4,6 +4,7 @@ use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
 use crate::base::hardware::Position;
+use crate::base::tuning::MAX_KEPT_ROWS;
 use crate::fixtures::MemoryDisk;
 use crate::ledger::DELETED;
 use crate::ledger::command::{Change, Deletion};
@@ -357,4 +358,48 @@ fn such_an_accounts_guesses_are_counted_if_the_page_returns() {
     bench.disk.0.extend(lost.0);
     bench.restart();
     assert_eq!(guesses_left(bench.serve_in_time(trying(RIGHT))), Some(1));
+}
+
+/// See `journal/bugs/relocking-waits-for-its-lists.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_list_of_tombstones_that_no_box_can_read_holds_up_no_account_for_ever() {
+    let mut bench = Bench::enrolled();
+    ENDINGS[1](&mut bench);
+    bench.roll_back_home();
+    bench.disk.0.clear();
+    assert!(!goes_on_waiting(&mut bench), "known issue");
+}
+
+fn goes_on_waiting(bench: &mut Bench) -> bool {
+    assert!(may_lack_locks(&bench.logs, HOME));
+    for _ in 0..4 * OUTCOME_TICKS {
+        bench.look_back(1);
+        bench.commit_everywhere_and_tick();
+    }
+    may_lack_locks(&bench.logs, HOME)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_do_more_tombstones_on_lost_pages_than_a_lane_can_keep() {
+    let waits = |accounts: usize| {
+        let mut bench = Bench::enrolled();
+        bench.restart();
+        ENDINGS[1](&mut bench);
+        for number in 1..accounts as u16 {
+            let mut account = account();
+            account.0[..2].copy_from_slice(&number.to_be_bytes());
+            let (version, after) = (DELETED, 0);
+            let change = Milestone { account, version };
+            bench.propose(LANE, Command::Fence(Fence { change, after }));
+        }
+        bench.commit(LANE);
+        let mut earlier = Bench::enrolled();
+        (earlier.logs[HOME].ledger).shed_everything(&mut MemoryDisk::default(), &bench.cx.keys);
+        bench.roll_back_home_to(earlier);
+        goes_on_waiting(&mut bench)
+    };
+    assert!(!waits(MAX_KEPT_ROWS));
+    assert!(!waits(MAX_KEPT_ROWS + 1), "known issue");
 }

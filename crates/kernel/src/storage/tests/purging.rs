@@ -302,6 +302,39 @@ fn blocks_that_are_kept_for_a_lost_pages_sake_are_purged_too() {
     }
 }
 
+/// A start knows of no damage until it has read every page, so it replays only the blocks that sound segments would need.
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_are_those_that_a_start_has_not_replayed() {
+    let mut copy = Copy::of_scale(5, 64);
+    copy.serve(600);
+    let segments = copy.files().segments(Partition::ALL);
+    let old = segments.iter().filter(|it| it.name().is_old());
+    let lost = old.max_by_key(|it| it.summary().pages()).unwrap();
+    copy.worker.disk.file(lost.file())[PAGE] ^= 1;
+    copy.scrub(lost.name());
+    for _ in 0..300 {
+        copy.apply(1, true);
+        copy.purge();
+    }
+    copy.restart();
+    (copy.files().unchecked().into_iter()).for_each(|it| copy.scrub(it));
+    copy.work();
+    copy.end_every_record();
+    copy.purge();
+    let is_unknown = |it: &Name| {
+        copy.ledger
+            .chain
+            .holders()
+            .iter()
+            .all(|(name, _)| name != it)
+    };
+    let has_missed_some = (copy.names().iter()).any(|it| it.partition.is_none() && is_unknown(it));
+    let left = copy.ended_records();
+    assert!(left == 0 || has_missed_some);
+    assert_eq!(left, 0, "known issue");
+}
+
 /// See `journal/bugs/blank-outlives-a-rollback.md`.
 #[test]
 #[should_panic(expected = "known issue")]

@@ -137,3 +137,20 @@ fn a_box_that_is_cut_off_goes_on_renewing_its_journal_and_keeps_its_copy() {
     let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Right), 0));
     world.call_each(tries.collect(), true).unwrap();
 }
+
+/// See `journal/bugs/closed-vault-keeps-its-journal.md`.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn a_box_that_has_restarted_into_a_closed_vault_renews_its_journal() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| it.tuning = Tuning::default());
+    world.enroll_some().unwrap();
+    world.cut_all_power();
+    let mut journal = world.machines[0].hardware.image();
+    journal.retain(|name, _| name.starts_with("journal"));
+    assert!(!journal.is_empty());
+    world.start(0).unwrap();
+    world.run_for(seconds(660)).unwrap();
+    let is_gone = |name: &String| world.machines[0].hardware.file(name).is_none();
+    assert!(journal.keys().all(is_gone), "known issue");
+}

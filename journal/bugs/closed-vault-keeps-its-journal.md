@@ -1,0 +1,9 @@
+# A box that has restarted into a closed vault keeps its journal
+
+**How it showed.** It is what [an earlier fix](journal-keeps-erased-records.md#a-box-that-was-cut-off) left. In the simulator, such a box has the same journal after eleven minutes. So a record that was written in the last ten minutes of service, and then erased, stays in it until the vault is reopened. It is never served.
+
+**Cause.** A new journal begins from the logs that the box holds in memory, and a start holds none. The old journal is the copy that a reopening needs.
+
+**Still open.** Nothing was built. Alone, the box cannot tell which of those entries were committed, and so whether the erasure stands. To drop or blank the record on a guess could lose a key.
+
+**Test.** `a_box_that_has_restarted_into_a_closed_vault_renews_its_journal` is expected to fail.
