@@ -13,7 +13,7 @@ use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Bridge, Opened};
 use crate::ledger::head::HeadRules;
-use crate::segments::{Finding, Key, Name, Overwrite, PAGE, Segment, Unreadable};
+use crate::segments::{Finding, Name, Overwrite, PAGE, Segment, Unreadable};
 use crate::store::{Gleaning, Merging, Recovered, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
@@ -94,7 +94,6 @@ pub struct Survey {
     /// Of a block, it says only whether the read has failed.
     pub(crate) finding: Finding,
     damaged_pages: Vec<u64>,
-    blanks: Vec<(Key, u64)>,
 }
 
 pub(crate) enum Content {
@@ -105,25 +104,6 @@ pub(crate) enum Content {
 impl Survey {
     pub fn name(&self) -> Name {
         self.name
-    }
-
-    /// A page counts as damaged if it has the blank of a record that nothing has ended.
-    pub(crate) fn judge_blanks(&mut self, may_have_ended: impl Fn(Key) -> bool) {
-        let in_force = self.blanks.iter().filter(|(key, _)| !may_have_ended(*key));
-        let pages = Vec::from_iter(in_force.map(|(_, page)| *page));
-        if let (Some(Content::Segment(segment)), Finding::Read(flaws)) =
-            (&self.content, &mut self.finding)
-            && !pages.is_empty()
-        {
-            flaws.pages = pages
-                .iter()
-                .fold(flaws.pages, |sum, it| sum.wrapping_add(2 * it))
-                | 1;
-            segment.note(self.finding);
-            self.damaged_pages.extend(pages);
-            self.damaged_pages.sort_unstable();
-            self.damaged_pages.dedup();
-        }
     }
 
     /// In order. Of a segment with no first page, no other is known. A block is damaged as a whole.
@@ -323,13 +303,8 @@ impl<D: Disk> StoreWorker<D> {
         if !damaged_pages.is_empty() {
             self.made.remove(&name);
         }
-        let blanks = match &content {
-            Some(Content::Segment(it)) => it.blanks(&self.disk),
-            _ => Vec::new(),
-        };
         Survey {
             name,
-            blanks,
             content,
             finding,
             damaged_pages,

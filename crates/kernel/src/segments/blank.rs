@@ -85,19 +85,6 @@ impl Segment {
         offsets.into_iter().filter_map(blanked).collect()
     }
 
-    /// The keys whose records are blank, with their pages.
-    pub(crate) fn blanks(&self, disk: &impl Disk) -> Vec<(Key, u64)> {
-        let mut all = Vec::new();
-        for number in 0..self.summary.row_pages {
-            let span = Span::open(&self.sealer, number, &self.read(disk, 1 + number, 1));
-            let is_blank =
-                |it: &Row| matches!(it.record, Record::Some([_, ..])) && !it.record.is_secret();
-            let rows = span.iter().flat_map(Span::rows).filter(is_blank);
-            all.extend(rows.map(|it| (it.key, 1 + number)));
-        }
-        all
-    }
-
     /// In the pages that open.
     pub(crate) fn each_row(&self, disk: &impl Disk, mut each: impl FnMut(Row)) {
         let spans = (0..self.summary.row_pages).filter_map(|number| self.span(disk, number));

@@ -355,9 +355,7 @@ impl Files<'_> {
 
     /// The ledger stands on a segment that adds anything, learns from a block that goes on from it, and notes damage.
     /// The file must have been synced.
-    pub fn take(&mut self, mut survey: Survey) {
-        let of = survey.name;
-        survey.judge_blanks(|key| self.ledger.store.may_have_ended(key, &of));
+    pub fn take(&mut self, survey: Survey) {
         let (name, is_sound) = (survey.name, survey.damaged_pages().is_empty());
         let mut same = name.partition.map_or(Vec::new(), |it| self.segments(it));
         same.retain(|it| it.name() == name);

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use super::Store;
 use crate::base::hardware::Disk;
 use crate::base::tuning::PARTITIONS_PER_PURGE;
-use crate::segments::{
-    Heads, Key, Lookup, Name, Overwrite, Partition, Record, Row, Segment, Successors,
-};
+use crate::segments::{Heads, Overwrite, Partition, Record, Row, Segment, Successors};
 
 /// One partition's share of a purge.
 pub(crate) struct Purging {
@@ -48,15 +46,6 @@ impl Store {
         } else if row.record != Record::AsBefore {
             self.unpurged.0.remove(&row.key);
         }
-    }
-
-    /// Whether a row that is newer than this segment may have replaced its record. It reads nothing.
-    pub fn may_have_ended(&self, key: Key, of: &Name) -> bool {
-        let segments = self.segments(Partition::of(key, self.bits()));
-        let mut newer = segments.iter().filter(|it| it.name().cut > of.cut);
-        let replaces = |it: Row| it.record.is_secret() || it.record == Record::None;
-        self.get(key).is_some_and(replaces)
-            || newer.any(|it| !matches!(it.look_up(key), Lookup::Absent))
     }
 
     pub fn has_unpurged_rows(&self) -> bool {
