@@ -6,12 +6,20 @@
 
 **Cause.** A blank is a hole only if no later row has ended the record, and the check of a disk reads one file at a time.
 
-**Still open.** We worked through three designs, and built none:
+**Open, after an attempt.** In `8284bf73`, "Try counting a page as damaged if it has a blank in force", the check of a segment listed its blanks. A page counted as damaged if neither memory nor a newer segment's filter knew of a later row, so that the box would ask its peers for it. That passed the test below, and failed three that we wrote against it:
+
+- A later wrong guess gives the account a newer row, which a filter cannot tell from an erasure. The box passed for whole again.
+- A blank that is only in a block was never seen.
+- If every box has the blank, its segment is never resealed, since a reseal finds no such damage. No epoch would ever be dropped again, for the sake of a key that had been given up.
+
+Two older tests failed too, because their model makes up records that look blank. To mend the three would take a read of the newer segments for each blank, a check of memory, and a new kind of hole. A false alarm on every box would stop a partition's merges for good, which is worse than the bug. So we undid it.
+
+We dropped three more designs by reasoning:
 
 | design | why not |
 |---|---|
 | A fold marks a blank that is in force as a missing record | A fold lags behind the log, so at peak most meet a blank whose erasure is only in memory. Boxes would raise false alarms, and write different files. |
 | The purge after a start looks for such blanks, and marks them | It would read every old segment a second time. And a whole segment never gives way to one with marks, so the blanked file would come back. |
-| The page counts as damaged | If every box has the blank, its partition is never merged again. |
+| A blank names the entry of its erasure | One file would then show it. But a ledger forgets old terms, and the hole would stall merges and rotations in the same way. |
 
 **Test.** `a_box_that_has_a_blank_and_not_its_erasure_does_not_pass_for_whole` is expected to fail.
