@@ -192,3 +192,33 @@ Each limit is bold. In the first step of d57ff5b3's first run, 0.3% of recoverie
 | | 15,253 | 15,398 | 112 | 290 | 310 | 80 | 159 | 4 |
 | | 14,100 | **13,951** | 110 | 221 | 340 | 83 | 142 | 3 |
 | | 14,658 | 14,125 | 123 | 413 | 339 | 88 | 164 | 4 |
+
+## With nearly all the fixes
+
+**At b0723b2f the limit was 12,200 tries a second, against 20,500: 41% less, and the ranges do not overlap. The waits at light load were the same.** We keep the fixes.
+
+It ran by turns with 0.2.0, three times each, with the commands and the kind of machine [above](#the-limit-after-020). Before each search, 15 boxes ran this with `hushvault bench light.toml --out out --boxes-per-site 3 --cheap-stretching`:
+
+```toml
+seed = 1
+accounts = 3000
+phase = [{ name = "light", seconds = 20, recoveries = 100, typo = 0.2, prepared = true }]
+```
+
+| in order | 0.2.0 | b0723b2f |
+|---|---|---|
+| light load, a right password: median, ms | 95.0; 94.8; 94.5 | 95.4; 95.2; 94.7 |
+| its p99 | 104; 104; 104 | 104; 104; 104 |
+| a wrong one: median | 268; 267; 267 | 268; 267; 267 |
+| its p99 | 280; 278; 297 | 281; 280; 282 |
+| the limit, tries a second | 17,297; 23,665; 20,506 | 12,144; 12,169; 14,081 |
+| boxes' µs a try there | 273; 195; 228 | 374; 345; 328 |
+| the most served in any step | 20,653; 24,298; 23,957 | 14,368; 14,671; 18,047 |
+| served of 26,000 offered | 20,653; 24,298; 23,957 | 14,368; 14,671; 15,842 |
+| recoveries that failed there | 0.0% in each | 0.0%; 0.2%; 0.1% |
+| boxes' µs a try at 12,870 offered | 342; 314; 316 | 381; 367; 357 |
+| p99 there, ms | 111; 109; 110 | 689; 259; 214 |
+| the cores' wait for their host, s | 5.8; 0.6; 0.8 | 6.9; 0.5; 0.8 |
+
+No run had a violation, in 1.1 to 1.4 million calls each. The step of 12,870 follows the overload, and twice it missed the bound and sent the search down for good. The third run later served 18,047 with a p99 of 302 ms.
+So the limit may overstate the cost. The CPU for a try at that one rate is 16% more, where at d57ff5b3 it was level. Nothing was profiled.
