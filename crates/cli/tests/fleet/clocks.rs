@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use hushvault_client::{Outcome, Password};
+use hushvault_kernel::charter::Charter;
 use hushvault_protocol::wire::{Answer, Purpose};
 use tokio::time::{sleep, timeout};
 
@@ -98,7 +99,18 @@ async fn a_bare_majority_keeps_the_time_though_most_of_its_clocks_jump_ahead() {
 #[ignore = "slow"]
 #[should_panic(expected = "known issue")]
 async fn everyone_is_served_after_all_clocks_and_tokens_were_a_day_ahead() {
-    let rig = Rig::on_bad_hosts().await;
+    assert_served_after_a_day_ahead(6).await;
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn in_format_5_everyone_is_served_after_a_day_ahead_too() {
+    assert_served_after_a_day_ahead(5).await;
+}
+
+async fn assert_served_after_a_day_ahead(format: u16) {
+    let rig = Rig::on_bad_hosts_with(|it| Charter { format, ..it }).await;
     let day = 24 * 60 * MINUTE;
     rig.people().enroll(0..40);
     let set_all = |ahead_s| {

@@ -123,6 +123,16 @@ fn tokens_from_the_future_deny_nobody_until_enough_accounts_have_shown_them() {
     assert!(bench.denies(token_of(4), account()));
 }
 
+#[test]
+fn a_box_that_has_had_no_calls_still_knows_how_much_time_may_have_passed() {
+    let mut bench = Bench::enrolled();
+    bench.hear_the_date_of(token_of(4));
+    bench.requests.tick(&mut bench.cx, &mut bench.logs);
+    bench.cx.now += Duration::from_secs(DAY);
+    assert!(!bench.denies(token_of(5), account()));
+    assert!(bench.denies(token_of(4), account()));
+}
+
 /// See `journal/bugs/clock-set-back-revives-tokens.md`.
 #[test]
 fn a_host_that_slows_the_monotonic_clock_keeps_no_token_alive() {
