@@ -43,8 +43,9 @@ pub struct Apps {
     recalls: BTreeMap<usize, Share>,
     /// The envelopes that ask what became of a reset.
     pub reset_recalls: BTreeSet<usize>,
-    /// The tries of which an app has heard that they had no effect, and never will.
-    pub dead: BTreeSet<Share>,
+    /// The tries of which an app has heard that they had no effect, each with the last version for which that holds.
+    /// One that has lost a race goes on to a later version, where it may be wrong.
+    dead: BTreeMap<Share, Version>,
     /// If so, calls go through these, and not through the usual gateway.
     pub sites: Option<Sites>,
 }
@@ -129,7 +130,7 @@ impl Apps {
             senders: BTreeMap::new(),
             recalls: BTreeMap::new(),
             reset_recalls: BTreeSet::new(),
-            dead: BTreeSet::new(),
+            dead: BTreeMap::new(),
             sites: None,
         }
     }
@@ -144,6 +145,11 @@ impl Apps {
 
     pub fn recalled(&self, envelope: usize) -> Option<Share> {
         self.recalls.get(&envelope).copied()
+    }
+
+    /// Whether a proof with this share, for this version, can never count.
+    pub fn is_dead(&self, share: Share, version: Option<Version>) -> bool {
+        (self.dead.get(&share)).is_some_and(|through| version <= Some(*through))
     }
 
     pub fn has_sent(&self, envelope: usize) -> bool {
@@ -388,10 +394,7 @@ impl World {
         );
         let recovers = matches!(aim, Aim::Recover | Aim::RecoverAgain);
         if is_cleared && own.share != share {
-            self.apps.dead.insert(own.share);
-        } else if is_cleared {
-            // A try that has lost a race goes on to the next version, where it may be wrong.
-            self.apps.dead.remove(&share);
+            self.apps.dead.insert(own.share, Version::MAX);
         }
         // A change of password is two tries, of which the first recovers the key.
         let has_key = own.progress.in_doubt && proofs.1 && !recovers;
@@ -420,7 +423,9 @@ impl World {
                 format!("the client made too many proofs for call {call}"),
             ));
         }
-        self.wiretap.expect(&proof, call, own.account, share);
+        let version = self.apps.phones[index].proved;
+        self.wiretap
+            .expect(&proof, call, own.account, (share, version));
         // Nobody knows which of an owner's passwords is right.
         if own.password == RIGHT || matches!(own.op, Op::Owner(..)) {
             self.wiretap
@@ -478,7 +483,8 @@ impl World {
                 Some(Answer::Unseen { version }) if Some(version) > phone.proved => {
                     phone.unsettled.clear();
                     phone.is_cleared = true;
-                    self.apps.dead.extend(recalled);
+                    let through = phone.proved.unwrap_or(Version::MAX);
+                    self.apps.dead.extend(recalled.map(|it| (it, through)));
                 }
                 // The next ticket says as much, but the phone may go on with the same `x`.
                 Some(Answer::Exchange { version, .. } | Answer::SameKey { version, .. })

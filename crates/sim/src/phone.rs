@@ -187,7 +187,7 @@ impl World {
             Op::Owner(_, Deed::Erase) => Aim::Erase,
             _ => Aim::Recover,
         };
-        self.wiretap.expect(&proof, index, account, share);
+        self.wiretap.expect(&proof, index, account, (share, None));
         let earlier = self.earlier_shares(index);
         if password == RIGHT && op != Op::Try(Guess::RightUnderSpentId) {
             self.wiretap

@@ -357,7 +357,7 @@ impl World {
 
     /// A phone stays in doubt after a refusal, so its history lets any try that has left it count. One that reached
     /// no log, or whose every copy got a sealed refusal, must cost nothing all the same. So must one that a recall has
-    /// found dead, since its phone may then take a second `x`.
+    /// found dead, on the versions that it had been sent for, since its phone may then take a second `x`.
     fn check_guesses_spent(&mut self, envelope: usize, account: usize, answer: &Answer) -> Kept {
         if let (
             Answer::Again
@@ -382,21 +382,21 @@ impl World {
             Answer::Locked if !changes => 0,
             _ => return Ok(()),
         };
-        let may_count = |&(call, share): &(usize, Share)| {
+        let may_count = |&(call, share, version): &(usize, Share, _)| {
             let unrefused = self
                 .watch
                 .unrefused
                 .get(&(account, share))
                 .is_some_and(|copies| *copies > 0);
             unrefused
-                && !self.apps.dead.contains(&share)
+                && !self.apps.is_dead(share, version)
                 && (changes || self.clients.calls[call].password != RIGHT)
         };
         let tries: BTreeSet<_> = self
             .wiretap
             .carried(account)
             .filter(may_count)
-            .map(|(_, share)| share)
+            .map(|(_, share, _)| share)
             .collect();
         rule(
             2,

@@ -11,8 +11,8 @@ use hushvault_kernel::budget::{Budget, PerBudget};
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::tuning::REFILL_TIME;
 use hushvault_kernel::{LOGS, Status};
-use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::{Proof, Share};
+use hushvault_protocol::{GUESSES, Version};
 use hushvault_twin::inside::{Applied, Fork, Replay, twin};
 use hushvault_twin::keys::{Keys, TryId};
 
@@ -57,6 +57,8 @@ struct Followed {
     call: usize,
     account: usize,
     share: Share,
+    /// That of the record that it is for, if an app made it.
+    version: Option<Version>,
     /// The log and position of every entry that has carried this proof.
     carriers: Vec<(usize, Position)>,
     /// How many of those entries there were when the account was first called locked.
@@ -86,7 +88,13 @@ impl Wiretap {
         }
     }
 
-    pub fn expect(&mut self, proof: &Proof, call: usize, account: usize, share: Share) {
+    pub fn expect(
+        &mut self,
+        proof: &Proof,
+        call: usize,
+        account: usize,
+        (share, version): (Share, Option<Version>),
+    ) {
         let carriers_before_the_lock = self.locked.contains(&account).then_some(0);
         self.proofs
             .entry(proof.expose()[..LOGGED].to_vec())
@@ -94,6 +102,7 @@ impl Wiretap {
                 call,
                 account,
                 share,
+                version,
                 carriers: Vec::new(),
                 carriers_before_the_lock,
             });
@@ -211,13 +220,13 @@ impl Wiretap {
         all.filter(|one| !self.typos.contains(one)).count() as u64
     }
 
-    /// The call and share of each of this account's proofs that has been in a log.
-    pub fn carried(&self, account: usize) -> impl Iterator<Item = (usize, Share)> {
+    /// The call, share and version of each of this account's proofs that has been in a log.
+    pub fn carried(&self, account: usize) -> impl Iterator<Item = (usize, Share, Option<Version>)> {
         let proofs = self
             .proofs
             .values()
             .filter(move |one| one.account == account && !one.carriers.is_empty());
-        proofs.map(|one| (one.call, one.share))
+        proofs.map(|one| (one.call, one.share, one.version))
     }
 
     pub fn carriers(&self, proof: &Proof) -> &[(usize, Position)] {

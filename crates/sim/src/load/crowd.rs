@@ -72,7 +72,7 @@ impl World {
     pub(super) fn gather_crowd(&mut self, call: usize) {
         let proof = Proof::new(self.dice.bytes());
         self.wiretap
-            .expect(&proof, call, ACCOUNTS.start, Share([0; 32]));
+            .expect(&proof, call, ACCOUNTS.start, (Share([0; 32]), None));
         let with_proof = |account| (self.keys.hash(&account_id(account)), proof.clone());
         self.crowd = Crowd {
             arriving: true,
