@@ -1,5 +1,7 @@
 //! Ballots at awkward moments. One that fails keeps the vault closed for ten more seconds, and wears every TPM.
 
+use hushvault_kernel::order::OrderError;
+use hushvault_ops::ceremony::sign;
 use rayon::prelude::*;
 
 use super::Options;
@@ -126,6 +128,28 @@ fn on_tpms_an_order_for_a_bare_majority_outlasts_a_restart_of_any_one() {
 #[should_panic(expected = "known issue")]
 fn on_stand_ins_an_order_for_a_bare_majority_outlasts_a_restart() {
     assert!(outlasts_a_restart(0, false), "known issue: it is void");
+}
+
+/// To the boxes this is an order that was used before. See `journal/bugs/order-opens-again.md`.
+#[test]
+fn boxes_that_have_all_restarted_since_the_draft_refuse_an_order_and_open_on_the_next() {
+    let mut world = calm(0, 5);
+    let restart_all = |world: &mut World| {
+        (0..5).for_each(|index| world.kill(index));
+        (0..5).try_for_each(|index| world.start(index)).unwrap();
+        world.run_for(seconds(2)).unwrap();
+    };
+    restart_all(&mut world);
+    let signed = sign(world.draft_honestly().unwrap(), &world.custodians.keys);
+    restart_all(&mut world);
+    for index in 0..5 {
+        let answer = world.process(index).engine.vault.submit(signed.clone());
+        assert_eq!(answer, Err(OrderError::NotNamed));
+    }
+    let serves = |world: &World| world.statuses().iter().any(|it| it.ready);
+    assert_eq!(world.run_until(seconds(30), serves), Ok(false));
+    assert!(world.reopen());
+    assert_eq!(world.run_until(seconds(30), World::all_ready), Ok(true));
 }
 
 #[test]

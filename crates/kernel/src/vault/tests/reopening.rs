@@ -32,6 +32,16 @@ fn support(ballot: &Ballot, seat: Seat) -> Frame {
     Frame::Support(support.into())
 }
 
+fn tpm_terms() -> TpmTerms {
+    TpmTerms {
+        makers: Vec::new(),
+        approvals: Approvals {
+            least_version: 0,
+            releases: Vec::new(),
+        },
+    }
+}
+
 struct Scene {
     vault: Vault<Policy>,
     ballot: Ballot,
@@ -163,6 +173,27 @@ fn a_box_acts_on_no_order_that_was_drafted_before_all_started_or_it_last_served(
     ));
     assert!(!acts(|_, it| it.order.incarnations.clear()));
     assert!(!acts(|_, it| it.order.without.push(0)));
+}
+
+#[test]
+fn a_box_drafts_no_ballot_under_an_order_that_does_not_name_it() {
+    for is_named in [false, true] {
+        let mut scene = Scene::new(NAMED);
+        let mut signed = scene.ballot.warrant.order().unwrap().clone();
+        // Box 1 alone is then most of those named, so a ballot with two substitutes would carry.
+        signed.order.incarnations.truncate(2);
+        if !is_named {
+            signed.order.incarnations.remove(0);
+        }
+        scene.vault.cx.charter.tpm = Some(tpm_terms());
+        scene.vault.hold(signed);
+        scene.vault.promised(3);
+        for seat in [1, 2] {
+            (scene.vault).receive(seat, Frame::Stance(stance(seat, 3, true).into()));
+        }
+        let drafts = scene.jobs().iter().any(|it| matches!(it, Job::Accept(_)));
+        assert_eq!(drafts, is_named);
+    }
 }
 
 /// See `journal/bugs/renewal-returns-to-an-abandoned-history.md`.
@@ -297,13 +328,7 @@ fn substitutes_count_only_on_tpms_beside_most_of_those_named_and_on_the_copies_t
     let mut signed = order(&cx, [OLDER; LOGS]);
     signed.order.incarnations.truncate(3);
     let mut on_tpms = cx.charter.clone();
-    on_tpms.tpm = Some(TpmTerms {
-        makers: Vec::new(),
-        approvals: Approvals {
-            least_version: 0,
-            releases: Vec::new(),
-        },
-    });
+    on_tpms.tpm = Some(tpm_terms());
     let carries_in = |charter, copy, starts: &[u8]| {
         let warrant = Warrant::Order(signed.clone().into());
         let acceptors = (0..)
