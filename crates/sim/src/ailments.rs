@@ -347,6 +347,34 @@ pub mod tests {
         }
     }
 
+    /// `metrics_show_the_distances…` repeats this round if a busy machine moves a leader. Here none may move.
+    #[test]
+    fn calm_leaders_stay_at_home_and_only_tries_in_other_lanes_count_as_distant() {
+        for seed in 0..4 {
+            let mut world = calm_with(seed, 5, |it| it.tuning = Default::default());
+            world.plan.latency = millis(55);
+            world.run_for(seconds(10)).unwrap();
+            let before = leaders(&world);
+            assert!((0..).zip(&before).all(|(log, it)| it.0 == Some(log)));
+            world.call_each(vec![(0, Op::Enroll, 0)], true).unwrap();
+            // The guesses at box 1 shut every lane but that box's, so the last must leave its site.
+            for at in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0] {
+                let guess = vec![(0, Op::Try(Guess::Wrong), at)];
+                world.call_each(guess, true).unwrap();
+            }
+            assert_eq!(leaders(&world), before);
+            let sent = world.status(0).unwrap().logs.map(|it| it.proposals);
+            let elsewhere: u64 = sent[1..].iter().map(|it| it.attempts).sum();
+            assert!(sent[0].attempts > 0 && elsewhere > 0, "{sent:?}");
+            assert_eq!(sent[0].distant_attempts, 0);
+            assert!(
+                sent[1..]
+                    .iter()
+                    .all(|it| it.distant_attempts == it.attempts)
+            );
+        }
+    }
+
     /// Each round trip takes 580 ms, so calls get a client's usual deadline.
     #[test]
     fn a_fleet_whose_links_are_all_late_keeps_its_leaders_and_serves() {
