@@ -433,3 +433,15 @@ One check changed after that review, and after a failing run. Seed 91 with amend
 These changes follow the two reviews above.
 
 **The tallies.** [Seed 91's try was on an account that no disk had,](bugs/tally-of-a-lost-row.md) and was tallied two seconds after that row was put back. `demand_tallies` now wants one box that satisfies every log. It reads the disks itself, and excuses only the untallied comparisons of such an account.
+
+| what was lost | now |
+|---|---|
+| `a_box_that_has_had_no_calls…` | It is back, word for word, and passes. |
+| Format 5 in the date's fleet test | It has an expected failure of its own, so that neither format hides the other. |
+| A recalled share counted for any version | It stays dead for every version that it had been sent for. A share that the phone gives up is dead for all. We have not seen this check fail. |
+| Two planted bugs break several guards | We broke each of the seven alone. Five failed a kernel test. The other two got new tests, `boxes_that_have_all_restarted…` and `a_box_drafts_no_ballot_under_an_order…`, and fail those. Each patch names its tests. The runner still plants them together. |
+| `with_a_fork_of_a_later_era` repeated its reopening | It reopens once, and fails if that wastes an era. None did in 64 set-ups on full cores. |
+| `metrics_show_the_distances…` repeats a round in which a leader moved | **It still does,** since a busy machine may rightly move one. `calm_leaders_stay_at_home…` plays the round once in the simulator, and demands the same counts and that no leader moves. |
+| One signing outlasted any restarts in `d6d6d373` | **Not restored,** since it is [the replay that an order must refuse](bugs/order-opens-again.md). `boxes_that_have_all_restarted…` demands that refusal from every box, and that the next signing opens the vault. |
+
+**One workload changed.** The expected failure `long_cuts_beside_endless_elections…` made 12 advances, and would have passed with 11. It now cuts each leader off after 10 ms in place of 100, and makes 15. Its limit and its seed are the same.
