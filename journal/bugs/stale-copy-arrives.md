@@ -1,20 +1,36 @@
 # A move brought an abandoned copy into force
 
-**Open.** The fix that we built lost a key itself.
+Both ways in which it showed are mended. [A third](#what-is-left) is open.
 
 **How it showed.** A move was cut off after its `park`. A later one said `active`, and its own password then gave no key. An independent tester showed that in two ways: the tool of 0.2.0 had parked under a wrong pepper, or the old fleet was rolled back and used the same version for another password.
 
 **Cause.** A copy was known only by its key and the old version. So a second `park` stored nothing, and heard `parked`.
 
-**What was tried.** In `ae0ad1f1`, "Let a later move's copy replace an abandoned one", a copy kept the time and the token of the ticket that parked it, and a later ticket's copy replaced it unseen. Both of the tester's cases then kept the key.
+**The first attempt.** In `ae0ad1f1`, "Let a later move's copy replace an abandoned one", a copy kept the time and the token of the ticket that parked it, and a later ticket's copy replaced it unseen. Both of the tester's cases then kept the key.
 A second tester sent the bad `park` last, after the old fleet had erased its record. It replaced the only good copy. We had taken later for better, and reverted it.
+
+**Fix.** That attempt is back, with one more rule. A record's pepper check says nothing of its password, so a box may compare two. If they differ, the `park` replaces nothing and hears `vacant`, in any format. Its phone does not leave, and the key stays in the old fleet.
+Copies of one key, version and pepper have one password, unless the old fleet was rolled back. So a replacement changes nothing except after a rollback, and there the later copy is the one to keep.
 
 | option, on paper | why not |
 |---|---|
 | Compare the records, and replace or refuse only if they differ | Whoever has an old key could test passwords at no guess. |
 | Let the copy's id depend on the password | The voucher would let him test them offline, and a late `park` could evict the copy that it names. |
 | Let every `park` replace | Each retry would cost a deletion, and a replay would win. |
+| A phone that finds a copy first writes the old record again | Every repeated move would need a write, its scope and its receipt, and phones that move at once would overtake each other. Apps of 0.2.0 would not do it. |
 
-**Left to try.** Only a `park` that asks for it could replace, and only libraries that check their pepper would ask. Or a phone that finds a copy of its own version could first write the old record again, so that its copy has a later one.
+**Cost.** About 60 lines in the kernel, and a new step in format 6. A move that is repeated with another token, or after 30 s, evicts its earlier copy. That takes a deletion from the budget, is refused while that is spent, and shows as `erased` in the new fleet's feed. A copy under a wrong pepper [blocks the move](copy-blocks-a-move.md) until the password is changed.
 
-**Test.** `a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_same_version` is expected to fail.
+**Test.** `a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_same_version` and `no_move_leaves_for_a_copy_under_another_pepper` both failed on boxes without the fix. The kernel has `a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay` and the test after it. The scripts of both testers now keep the key.
+One older test parked twice to show that a retry is free, with a new token each time. It now uses one token.
+
+## What is left
+
+After a rollback of the old fleet, one version can still stand for two passwords. The earlier one comes into force:
+
+- if a phone was paused in its move before the rollback, and goes on after it. The old fleet cannot tell its `leave` from a new one;
+- if the new fleet is in format 5, which has no step that replaces a copy;
+- if one token parks both copies within 30 s.
+
+The person then needs the password that the rollback undid, or a phone that holds the key. A cure needs a name for the old record that no rollback gives out twice, in both `park` and `leave`. A fleet of 0.2.0 has none.
+`a_move_that_began_before_a_rollback_of_the_old_fleet_undoes_no_later_change` is expected to fail.

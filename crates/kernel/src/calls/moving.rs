@@ -7,16 +7,17 @@ use hushvault_protocol::wire::{Answer, Objection};
 use hushvault_protocol::{AccountId, Version};
 
 use super::finish::seal;
+use super::ticket::Ticket;
 use crate::base::{PublicKey, Signature};
 use crate::keys::Keys;
 use crate::ledger::moves::{Parking, Step};
 use crate::ledger::record::NO_VERSION;
-use crate::requests::{Asked, Moving};
+use crate::requests::{Asked, Mover, Moving};
 
 pub(super) fn check(
     keys: &Keys,
     name: &AccountId,
-    scope: Scope,
+    ticket: &Ticket,
     asked: Move,
 ) -> Result<Moving, Objection> {
     let (account, mut moving) = (keys.hash(name), Moving::default());
@@ -25,6 +26,7 @@ pub(super) fn check(
         let is_genuine = PublicKey(from.root.0).signed(&digest, &Signature(signature));
         (is_genuine.then(|| keys.lineage(account, &from))).ok_or(Objection::Voucher)
     };
+    let scope = ticket.scope;
     (moving.may_evict, moving.may_lock) = (scope.may_evict(), scope.may_lock());
     moving.asked = match asked {
         Move::Park {
@@ -34,7 +36,8 @@ pub(super) fn check(
             record,
         } => {
             let voucher = (keys.lineage(account, &from), here(Some(id)));
-            let record = seal(keys, account, NO_VERSION, *id, record)?;
+            let mover = Mover::id(ticket.grant().expiry, ticket.token);
+            let record = seal(keys, account, NO_VERSION, mover, record)?;
             Asked::Step(Step::Park(Parking { voucher, version }, record))
         }
         Move::Leave {

@@ -116,7 +116,9 @@ impl Command {
     fn record(&self) -> Option<(AccountHash, &Sealed)> {
         let (account, successor) = match self {
             Self::Enroll(it) | Self::EnrollIn(_, it) => return Some((it.account, &it.record)),
-            Self::Move(it) if let Step::Park(_, record) = &it.step => {
+            Self::Move(it)
+                if let Step::Park(_, record) | Step::ParkAgain(_, record, _) = &it.step =>
+            {
                 return Some((it.account, record));
             }
             Self::Change(change) => (change.account, &change.successor),

@@ -72,6 +72,8 @@ pub(crate) enum Step {
         from: Lineage,
         below: Option<Version>,
     },
+    /// Replaces the copy that waits for the same voucher, if the name is still vacant at this version.
+    ParkAgain(Parking, Box<Sealed>, Version),
 }
 
 impl Step {
@@ -120,7 +122,7 @@ impl Head {
     /// Whether the step would evict a record that is parked for a predecessor which its phone has not asked.
     pub fn is_parked_against(&self, step: &Step) -> bool {
         let asked = match *step {
-            Step::Park(new, _) => Some(new.voucher.0),
+            Step::Park(new, _) | Step::ParkAgain(new, ..) => Some(new.voucher.0),
             Step::Arrive {
                 record: Some(_), ..
             }
@@ -196,6 +198,9 @@ impl Head {
             (Step::Park(new, _), Some(Transit::Parked(old))) => {
                 new.voucher != old.voucher && new.version >= old.version
             }
+            (Step::ParkAgain(new, _, over), transit) => {
+                transit == Some(Transit::Parked(*new)) && self.vacant_version() == *over
+            }
             (Step::Park(..) | Step::Arrive { .. }, _) => is_vacant,
         }
     }
@@ -223,9 +228,9 @@ impl Head {
             return;
         }
         let transit = match it.step {
-            Step::Park(..) if !opens => return,
+            Step::Park(..) | Step::ParkAgain(..) if !opens => return,
             Step::Discard { .. } => return self.learn(Fact::Evicted),
-            Step::Park(parking, _) => {
+            Step::Park(parking, _) | Step::ParkAgain(parking, ..) => {
                 self.occupy(Fact::Enrolled);
                 Transit::Parked(parking)
             }

@@ -1,19 +1,20 @@
 //! A step of a move between fleets, if it is due, and then the account's whereabouts. It begins with a barrier at home.
 
-use hushvault_protocol::Version;
 use hushvault_protocol::moving::{Destination, Whereabouts};
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::token::Denial;
+use hushvault_protocol::token::{Denial, Fingerprint};
 use hushvault_protocol::wire::{Answer, Hint, Objection};
+use hushvault_protocol::{EnrollmentId, Version};
 
 use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
+use crate::base::tuning::MOVE_RETRIES_S;
 use crate::charter::formats::AFTER_0_2_0;
 use crate::keys::{Lineage, TryId};
 use crate::ledger::command::Command;
 use crate::ledger::head::Head;
 use crate::ledger::moves::{Move, Step, Transit};
-use crate::ledger::record::Sealed;
+use crate::ledger::record::{Record, Sealed};
 use crate::ledger::rulings::NoRecord;
 
 #[derive(Clone, Default)]
@@ -37,6 +38,36 @@ pub(crate) enum Asked {
     Step(Step),
     /// Whatever follows from a notice of this version, or of a lock. Its signature is checked, or its token may delete.
     Heed(Option<Version>),
+}
+
+/// The ticket that a copy was parked with: its expiry, and its token. The record keeps that as its enrollment's id.
+///
+/// Two copies for one voucher can differ in their password, if the old fleet was rolled back. To compare them would test
+/// a password at no guess. So a later move's copy replaces an earlier one's, if it has the same pepper.
+#[derive(Default, PartialEq, PartialOrd)]
+pub(crate) struct Mover(u64, [u8; 6]);
+
+impl Mover {
+    pub fn id(expiry: u64, token: Fingerprint) -> EnrollmentId {
+        let mut id = (u128::from(expiry) << 48).to_be_bytes();
+        id[10..].copy_from_slice(&token.0);
+        EnrollmentId(id)
+    }
+
+    /// Release 0.2.0 kept a hash there, which is far too large for a time.
+    fn of(record: &Record) -> Self {
+        let id = record.enrollment_id.0;
+        match u128::from_be_bytes(id) >> 48 {
+            expiry if expiry < 1 << 40 => {
+                Self(expiry as u64, std::array::from_fn(|at| id[10 + at]))
+            }
+            _ => Self::default(),
+        }
+    }
+
+    fn follows(&self, other: &Self) -> bool {
+        self > other && (self.1 != other.1 || self.0 - other.0 > MOVE_RETRIES_S)
+    }
 }
 
 impl Moving {
@@ -79,12 +110,22 @@ impl Moving {
                 }
                 *enrollment = Some(scene.cx.keys.enrollment(account, id));
             }
-            // Anyone can claim to have a later copy. Another key's must wait until a notice has ended this one.
-            Step::Park(_, record) if scene.head.is_parked() && can_discard => {
-                let Some(is_the_same_key) = holds_the_parked_key(record, scene) else {
+            Step::Park(parking, record) if scene.head.is_parked() => {
+                let Some((own, parked)) = beside_the_parked(record, scene) else {
                     return Next::Reply(Decision::Hint(Hint::GaveUp));
                 };
-                may_evict &= is_the_same_key;
+                // Anyone can claim to have a later copy. Another key's must wait until a notice has ended this one.
+                may_evict &= !can_discard || parked.body.reset_check.is(&own.body.reset_check);
+                if scene.head.transit == Some(Transit::Parked(*parking)) {
+                    let is_later = can_discard && Mover::of(&own).follows(&Mover::of(&parked));
+                    // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
+                    if own.body.pepper_check != parked.body.pepper_check || is_later && !may_evict {
+                        return Answer::Whereabouts(Whereabouts::Vacant(parking.version)).into();
+                    } else if is_later {
+                        let over = scene.head.vacant_version();
+                        step = Step::ParkAgain(*parking, record.clone(), over);
+                    }
+                }
             }
             // Its host could hold it back until a copy is there.
             Step::Park(..) if can_discard => may_evict = false,
@@ -205,7 +246,11 @@ pub(super) fn gone(head: &Head) -> Answer {
 
 /// `None` if either record is not at hand. A reset check says nothing of a password.
 pub(super) fn holds_the_parked_key(record: &Sealed, scene: &Scene) -> Option<bool> {
-    let parked = (scene.home().record(&scene.stored)).filter(|_| scene.head.is_parked())?;
-    let own = record.open_proposed(&scene.cx.keys, scene.account)?;
+    let (own, parked) = beside_the_parked(record, scene)?;
     Some(parked.body.reset_check.is(&own.body.reset_check))
+}
+
+fn beside_the_parked(record: &Sealed, scene: &Scene) -> Option<(Record, Record)> {
+    let parked = (scene.home().record(&scene.stored)).filter(|_| scene.head.is_parked())?;
+    Some((record.open_proposed(&scene.cx.keys, scene.account)?, parked))
 }

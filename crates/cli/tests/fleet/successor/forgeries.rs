@@ -6,6 +6,7 @@ use hushvault_client::{Spelling, Stretching};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::password::NewRecordExt;
 use hushvault_kernel::charter::budget::Budget;
+use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::fleet::RootKey;
 use hushvault_protocol::moving::{Destination, Move, Notice, Predecessor, Voucher, Whereabouts};
@@ -15,8 +16,16 @@ use super::*;
 use crate::by_hand::{Link, opening};
 
 async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
+    take_with(rig, for_anything(rig), step).await
+}
+
+fn for_anything(rig: &Rig) -> String {
     let service = rig.folder().account_service().unwrap().scoped(Scope::ALL);
-    match answer_to(rig, service.credentials(&account(0)).token, step).await {
+    service.credentials(&account(0)).token
+}
+
+async fn take_with(rig: &Rig, token: String, step: Move) -> Result<Whereabouts, Objection> {
+    match answer_to(rig, token, step).await {
         Answer::Whereabouts(whereabouts) => Ok(whereabouts),
         Answer::Invalid(objection) => Err(objection),
         other => panic!("{other:?}"),
@@ -57,15 +66,17 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         fleet,
         account: account(0),
     });
-    let from = as_predecessor(old);
+    // With one token, a second `park` is a retry and not a later move.
+    let (from, token) = (as_predecessor(old), for_anything(new));
     let park = |person, version| {
         let (key, pepper, cost) = (key_of(person), new.credentials(0).pepper, Stretching::CHEAP);
         let stretched = typed(person).stretch(&in_new.fleet, &account(0), pepper.as_ref(), cost);
         let check = Checks::new(pepper.as_ref(), &in_new).of(Spelling::Folded);
         let record = NewRecord::new(&in_new, &stretched.unwrap(), cost, check, &key);
         let id = key.parking_id(&in_new, version);
-        take(
+        take_with(
             new,
+            token.clone(),
             Move::Park {
                 id,
                 from,
@@ -189,11 +200,18 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
 
 /// As the move of person 0's first record does.
 pub async fn park_a_copy(fleets: &Fleets) {
-    park_a_copy_under(typed(0), fleets).await;
+    let heard = park_a_copy_under(typed(0), 0, 1, fleets).await;
+    assert_eq!(heard, Whereabouts::Parked);
 }
 
-async fn park_a_copy_under(password: Password, Fleets { old, new }: &Fleets) {
-    let pepper = new.credentials(0).pepper;
+/// With the pepper of this person, and as a copy of this version.
+async fn park_a_copy_under(
+    password: Password,
+    person: usize,
+    version: Version,
+    Fleets { old, new }: &Fleets,
+) -> Whereabouts {
+    let pepper = new.credentials(person).pepper;
     let binding = Binding {
         fleet: new.folder().fleet_file().unwrap().fleet,
         account: account(0),
@@ -202,12 +220,12 @@ async fn park_a_copy_under(password: Password, Fleets { old, new }: &Fleets) {
     let stretched = password.stretch(&binding.fleet, &account(0), pepper.as_ref(), cost);
     let check = Checks::new(pepper.as_ref(), &binding).of(Spelling::Folded);
     let park = Move::Park {
-        id: key.parking_id(&binding, 1),
+        id: key.parking_id(&binding, version),
         from,
-        version: 1,
+        version,
         record: NewRecord::new(&binding, &stretched.unwrap(), cost, check, &key),
     };
-    assert_eq!(take(new, park).await, Ok(Whereabouts::Parked));
+    take(new, park).await.unwrap()
 }
 
 /// See journal/bugs/no-notice-from-0.2.0.md.
@@ -251,17 +269,93 @@ async fn a_sign_in_ends_its_outdated_copy_though_the_old_fleet_signs_no_notice()
     fleets.count([0, 0, 0]).await;
 }
 
-/// See journal/bugs/stale-copy-arrives.md.
+/// See journal/bugs/stale-copy-arrives.md. Only a rollback of the old fleet gives one version two passwords.
 #[tokio::test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_same_version() {
     let fleets = &Fleets::start().await;
     fleets.old.people().enroll(0..1);
-    park_a_copy_under(typed(1), fleets).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
+    assert_eq!(heard, Whereabouts::Parked);
+    // Tickets are dated in whole seconds.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     let mut phone = fleets.phone(0);
     assert_is(phone.move_to_successor(typed(0)).await, "active", 10);
-    let heard = phone.recover(typed(0)).await.to_json();
-    assert_eq!(heard, key_answer(0, 10), "known issue: the stale copy came");
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
+    assert_spent(&fleets.new, Budget::Deletions, 1).await;
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn no_move_leaves_for_a_copy_under_another_pepper() {
+    let fleets = &Fleets::start().await;
+    fleets.old.people().enroll(0..1);
+    let heard = park_a_copy_under(typed(0), 1, 1, fleets).await;
+    assert_eq!(heard, Whereabouts::Parked);
+    let mut phone = fleets.phone(0);
+    assert_eq!(phone.move_to_successor(typed(0)).await.name(), "invalid");
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
+    let reset = phone.reset_password(&key_of(0), typed(0)).await;
+    assert_eq!(reset.name(), "changed");
+    assert_is(phone.move_to_successor(typed(0)).await, "active", 10);
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
+}
+
+/// See journal/bugs/copy-blocks-a-move.md. The copy is of a version that a rollback of the old fleet has undone.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_copy_from_before_a_rollback_of_the_old_fleet_blocks_no_move() {
+    let fleets = &Fleets::start().await;
+    fleets.old.people().enroll(0..1);
+    let heard = park_a_copy_under(typed(1), 0, 2, fleets).await;
+    assert_eq!(heard, Whereabouts::Parked);
+    let mut phone = fleets.phone(0);
+    let moved = phone.move_to_successor(typed(0)).await;
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
+    assert_eq!(moved.name(), "active", "known issue: {moved}");
+}
+
+/// As the move of person 0's first record does.
+async fn leave_by_hand(Fleets { old, new }: &Fleets) {
+    let [in_old, in_new] = [old, new].map(|it| Binding {
+        fleet: it.folder().fleet_file().unwrap().fleet,
+        account: account(0),
+    });
+    let leave = Move::Leave {
+        version: 1,
+        to: Destination::new(&in_new.fleet, Some(&key_of(0).parking_id(&in_new, 1))),
+        secret: Some(key_of(0).reset_secret(&in_old)),
+    };
+    assert!(matches!(take(old, leave).await, Ok(Whereabouts::Left(_))));
+}
+
+/// See journal/bugs/stale-copy-arrives.md. The steps are those of a phone that was paused across a rollback of the old fleet.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_move_that_began_before_a_rollback_of_the_old_fleet_undoes_no_later_change() {
+    let fleets = &Fleets::start().await;
+    fleets.old.people().enroll(0..1);
+    let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
+    assert_eq!(heard, Whereabouts::Parked);
+    leave_by_hand(fleets).await;
+    let heard = fleets.phone(0).recover(typed(0)).await;
+    assert_eq!(heard.name(), "key", "known issue: {heard}");
+}
+
+/// See journal/bugs/successor-is-rolled-back.md. The name leaves for a copy that is not there, as after such a rollback.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_name_that_is_stranded_between_the_fleets_is_deleted_while_the_old_one_counts() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    fleets.name(as_predecessor(old), false).await;
+    leave_by_hand(fleets).await;
+    let alone = || new.people().ask_one(with(status(0), "op", "delete"))["result"].take();
+    let before = [fleets.phone(0).delete().await.name().into(), alone()];
+    fleets.name(as_predecessor(old), true).await;
+    eventually("the order lets it be deleted", async || alone() == "locked").await;
+    assert!(before.contains(&"locked".into()), "known issue: {before:?}");
 }

@@ -2,7 +2,9 @@
 
 use hushvault_protocol::fleet::RootKey;
 use hushvault_protocol::moving::{Destination, Predecessor, Whereabouts};
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::token::Fingerprint;
 use hushvault_protocol::{FleetId, GUESSES};
 
 use super::*;
@@ -15,7 +17,7 @@ use crate::keys::Lineage;
 use crate::ledger::feed::Kind;
 use crate::ledger::moves::{Move, Parking, Step};
 use crate::ledger::rulings::NoRecord;
-use crate::requests::{Asked, Moving};
+use crate::requests::{Asked, Mover, Moving};
 
 const TO: Destination = Destination([7; _]);
 const FROM: Lineage = Lineage([8; _]);
@@ -281,6 +283,70 @@ fn no_token_parks_another_key_over_a_copy_even_if_its_host_holds_the_command_bac
             Some(command) => bench.commit_alone(HOME, command),
             None => drop(bench.serve(bench.parking_another_key())),
         }
+        bench.serve(arriving(Some(TO), FROM));
+        assert_eq!(bench.head().in_force(), Ok(1));
+    }
+}
+
+/// See journal/bugs/stale-copy-arrives.md.
+#[test]
+fn a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay() {
+    let mut bench = Bench::empty();
+    let parks = [
+        (100, 1, 0),
+        (130, 1, 0),
+        (101, 2, 1),
+        (100, 1, 1),
+        (101, 2, 1),
+        (132, 2, 2),
+    ];
+    for (expiry, token, replaced) in parks {
+        let Step::Park(parking, record) = bench.parking(TO) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
+        let token = Fingerprint([token; _]);
+        record.enrollment_id = Mover::id(expiry, token);
+        let record = Box::new(record.seal_proposed(&bench.cx.keys, account()));
+        let heard = bench.serve(scoped(taking(Step::Park(parking, record.clone())), true));
+        assert!(matches!(
+            heard,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Parked))
+        ));
+        if replaced > 0 {
+            let held_back = Move {
+                account: account(),
+                step: Step::ParkAgain(parking, record, 0),
+                may_evict: true,
+                order: [0, 1, 2, 3, 4],
+            };
+            bench.commit_alone(HOME, Command::Move(held_back));
+        }
+        assert_eq!(bench.deletions(), replaced);
+    }
+    bench.serve(arriving(Some(TO), FROM));
+    assert!(bench.head().in_force().is_ok());
+}
+
+#[test]
+fn a_park_under_another_pepper_neither_replaces_a_copy_nor_hears_that_it_is_parked() {
+    for format in [5, 6] {
+        let mut bench = Bench::empty();
+        bench.amend(Provision::Format { format }, |_| ());
+        bench.serve(taking(bench.parking(TO)));
+        bench.shed();
+        let Step::Park(parking, record) = bench.parking(TO) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
+        record.enrollment_id = Mover::id(1 << 39, Fingerprint([1; _]));
+        record.body.pepper_check = Some(PepperCheck([9; _]));
+        let record = Box::new(record.seal_proposed(&bench.cx.keys, account()));
+        let heard = bench.serve(scoped(taking(Step::Park(parking, record)), true));
+        assert!(matches!(
+            heard,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Vacant(1)))
+        ));
         bench.serve(arriving(Some(TO), FROM));
         assert_eq!(bench.head().in_force(), Ok(1));
     }
