@@ -19,6 +19,7 @@ export type Stored = {
 /**
  * A set of receipts, of any accounts. So no process or tab overwrites another's: it removes only what it has read.
  * Nothing shows whose a damaged one is. So it stays, and each account takes it for its own once, and leaves a note.
+ * So does an heir whose fleet file no longer names the predecessor, without which it cannot check the receipt.
  */
 export type Store = {
   list(): Stored[];
@@ -48,6 +49,8 @@ export type MemoStore = {
 
 /** No account can read this. */
 export const DAMAGED = "damaged";
+/** Ends a note that one receipt is this account's, in its fleet's predecessor. */
+const HEIR = ".heir";
 const MEMO = "hushvault memo ";
 const [PREFIX, NOTED, FLOOR] = ["hushvault receipt ", "hushvault noted ", "hushvault floor "];
 /** A note's start and a floor, in place of the start of an item's value. */
@@ -135,7 +138,7 @@ export class Places {
   /** The keys to note once a receipt is saved that stands for them too. */
   readonly #damaged = new Set<string>();
 
-  /** The account has an owner in each of its fleets. */
+  /** The account has an owner in each of its fleets, the newest first. */
   constructor(
     private readonly owners: Owner[],
     readonly store?: Store,
@@ -153,8 +156,9 @@ export class Places {
         const [{ key }, receipt] = [stored, this.#read(stored)];
         if (this.#parse(stored.text)) {
           if (this.#known.get(key) !== receipt) takeUp(receipt);
+          if (!this.#known.has(key)) this.#bequeath(key, stored.text);
           this.#known.set(key, receipt);
-        } else if (stored.isDamaged && !this.#damaged.has(key)) {
+        } else if ((stored.isDamaged || this.#inherits(key)) && !this.#damaged.has(key)) {
           if (this.#notesOf(key).some((it) => this.store!.hasNote(it))) continue;
           takeUp(receipt);
           this.#damaged.add(key);
@@ -178,6 +182,19 @@ export class Places {
 
   #notesOf(key: string): string[] {
     return this.owners.map((owner) => noteOf(key, owner));
+  }
+
+  /** Notes a receipt of the predecessor's for the heir. If that fails, the next process tries again. */
+  #bequeath(key: string, text: string): void {
+    if (this.#parse(text)?.[1] !== this.owners[0]) succeeds(() => this.store!.addNote(this.#heirsNote(key)));
+  }
+
+  #heirsNote(key: string): string {
+    return noteOf(key, this.owners[0]!) + HEIR;
+  }
+
+  #inherits(key: string): boolean {
+    return this.#notesOf(key).some((it) => this.store!.hasNote(it + HEIR));
   }
 
   #parse(text: string): [Bookmark, Owner] | undefined {
@@ -211,9 +228,13 @@ export class Places {
     for (const key of this.#damaged) if (close(key, store.addNote)) this.#damaged.delete(key);
     // A receipt with that key may have been damaged before, and may be again.
     for (const key of known.keys()) close(key, store.removeNote);
+    for (const [key, receipt] of known) this.#bequeath(key, receipt);
     // One that will not go stays known. If it were read again, it would have every try refused.
-    for (const [key, old] of this.#known)
-      if (!known.has(key) && !close(key, () => store.remove(key))) known.set(key, old);
+    for (const [key, old] of this.#known) {
+      if (known.has(key)) continue;
+      if (close(key, () => store.remove(key))) succeeds(() => store.removeNote(this.#heirsNote(key)));
+      else known.set(key, old);
+    }
     this.#known = known;
   }
 

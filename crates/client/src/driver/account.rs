@@ -89,7 +89,10 @@ impl Account {
     /// Without this or [`on_receipt`](Self::on_receipt), a change of password, a reset and a repair are refused.
     /// While the folder cannot be read, so is every call but a status.
     pub fn keep_receipts_in(&mut self, folder: impl Into<PathBuf>) -> io::Result<()> {
-        let bindings = self.sessions().map(|it| it.binding().clone()).collect();
+        let mut bindings = Vec::from_iter(self.sessions().map(|it| it.binding().clone()));
+        if self.moving.is_some() && self.faces_the_new() {
+            bindings.reverse();
+        }
         let (folder, receipts) = (folder.into(), self.receipts.clone());
         for session in self.sessions_mut() {
             let memos = MemoFolder::new(folder.clone(), receipts.clone(), session.binding());

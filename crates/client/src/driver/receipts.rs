@@ -6,10 +6,12 @@
 //! ```text
 //! HASH.receipt       a receipt, of any account
 //! NOTE.noted         empty: one account has a receipt that stands for one damaged file, or needs none
+//! NOTE.heir.noted    empty: one file is this account's, in its fleet's predecessor
 //! NOTE.FLOOR.told    empty: one account found no room for the receipt that should replace one file, and it had this floor
 //! ```
 //!
-//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once.
+//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once. So does an heir
+//! whose fleet file no longer names the predecessor, without which it cannot check the receipt.
 //!
 //! A file that cannot be replaced doubts more than its successor, but for two things: it would have the person warned
 //! again, and may pass for the latest write's. A `.told` file mends both, and needs no room. If not even that can be
@@ -30,6 +32,7 @@ use crate::machine::Bookmark;
 const ENDING: &str = ".receipt";
 const TOLD: &str = ".told";
 const NOTED: &str = ".noted";
+const HEIR: &str = ".heir.noted";
 /// No account can read this.
 const DAMAGED: &str = "damaged";
 
@@ -46,7 +49,7 @@ struct Places {
 
 struct Folder {
     path: PathBuf,
-    /// The account's, in each of its fleets.
+    /// The account's, in each of its fleets, the newest first.
     bindings: Vec<Binding>,
     /// The files in it that this account's own receipt stands for.
     known: Vec<String>,
@@ -134,11 +137,14 @@ impl Folder {
         let mut new = Vec::new();
         for (name, told, text) in self.unseen_files()? {
             let own = self.parse(&text);
-            let is_noted = |it| self.path.join(note(&name, it) + NOTED).exists();
+            let has = |ending| {
+                (self.bindings.iter()).any(|it| self.path.join(note(&name, it) + ending).exists())
+            };
+            self.bequeath(&name, &text);
             let list = match own {
                 Some(_) => &mut self.known,
-                None if name.starts_with(&hash(&text)) => continue,
-                None if self.bindings.iter().any(is_noted) => continue,
+                None if name.starts_with(&hash(&text)) && !has(HEIR) => continue,
+                None if has(NOTED) => continue,
                 None => &mut self.damaged,
             };
             list.retain(|it| *it != name);
@@ -166,6 +172,17 @@ impl Folder {
     fn parse(&self, receipt: &str) -> Option<(Bookmark, usize)> {
         let mut bindings = self.bindings.iter().zip(0..);
         bindings.find_map(|(it, number)| Some((Bookmark::parse(receipt, it)?, number)))
+    }
+
+    /// Notes a receipt of the predecessor's for the heir. If that fails, the next process tries again.
+    fn bequeath(&self, file: &str, receipt: &str) {
+        if let Some((_, 1)) = self.parse(receipt) {
+            File::create(self.heirs_note(file)).ok();
+        }
+    }
+
+    fn heirs_note(&self, file: &str) -> PathBuf {
+        self.path.join(note(file, &self.bindings[0]) + HEIR)
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -228,10 +245,13 @@ impl Folder {
         for note in name.iter().flat_map(|it| notes(it)) {
             fs::remove_file(note).ok();
         }
-        over.extend(self.known.extract_if(.., |old| {
-            Some(&*old) == name.as_ref()
-                || !fs::remove_file(path.join(old)).is_err_and(|it| !is_gone(&it))
-        }));
+        self.known.retain(|it| Some(it) != name.as_ref());
+        let goes =
+            |old: &mut String| !fs::remove_file(path.join(old)).is_err_and(|it| !is_gone(&it));
+        for old in Vec::from_iter(self.known.extract_if(.., goes)) {
+            fs::remove_file(self.heirs_note(&old)).ok();
+            over.push(old);
+        }
         over.extend(name.clone());
         self.forget_floors(&over, &self.names().unwrap_or_default());
         self.known.extend(name.clone());
@@ -260,6 +280,7 @@ impl Folder {
             fs::rename(&draft, self.path.join(&name))
         };
         write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        self.bequeath(&name, receipt);
         self.sync().map(|()| name)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! See journal/bugs/two-fleets-forget-a-doubt.md.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -124,33 +125,51 @@ async fn an_unseen_typo_costs_no_second_guess_after_another_devices_move() {
     assert_eq!(mistype().await, 9, "known issue");
 }
 
-/// See `journal/bugs/receipt-of-a-dropped-fleet.md`.
-#[tokio::test]
-#[ignore = "slow"]
-#[should_panic(expected = "known issue")]
-async fn a_receipt_guards_the_password_after_the_file_has_dropped_its_fleet() {
-    let (fleets, folder) = (Fleets::start().await, tempfile::tempdir().unwrap());
-    fleets.old.people().enroll(0..1);
-    let mut phone = fleets.phone(0);
-    phone.keep_receipts_in(folder.path()).unwrap();
-    assert_eq!(
-        phone.reset_password(&key_of(0), typed(1)).await.name(),
-        "changed"
-    );
-    assert_eq!(
-        fleets.phone(0).move_to_successor(typed(1)).await.name(),
-        "active"
-    );
-
-    let file = fleets.new.folder().fleet_file().unwrap();
-    let client = Client::allowing_test_fleets(file, System).unwrap();
+/// Its file is this fleet's own.
+fn phone_of(rig: &Rig, folder: &Path) -> Account {
+    let client = Client::allowing_test_fleets(rig.folder().fleet_file().unwrap(), System).unwrap();
     let options = Options {
         deadline: PATIENCE,
         ..Options::default()
     };
-    phone = (client.account(account(0).as_str(), fleets.new.credentials(0), options)).unwrap();
-    phone.keep_receipts_in(folder.path()).unwrap();
-    assert_ne!(phone.recover(typed(0)).await.name(), "wrong", "known issue");
+    let mut phone = (client.account(account(0).as_str(), rig.credentials(0), options)).unwrap();
+    phone.keep_receipts_in(folder).unwrap();
+    phone
+}
+
+/// Whether the old password is spared, if an app with the old fleet's own file has left a receipt.
+async fn is_spared_by_the_successors_own_file(has_named_both: bool) -> bool {
+    let (fleets, folder) = (Fleets::start().await, tempfile::tempdir().unwrap());
+    fleets.old.people().enroll(0..1);
+    let mut phone = phone_of(&fleets.old, folder.path());
+    let reset = phone.reset_password(&key_of(0), typed(1)).await;
+    assert_eq!(reset.name(), "changed");
+    let moved = fleets.phone(0).move_to_successor(typed(1)).await;
+    assert_eq!(moved.name(), "active");
+    if has_named_both {
+        fleets.phone(0).keep_receipts_in(folder.path()).unwrap();
+    }
+    phone = phone_of(&fleets.new, folder.path());
+    let first = phone.recover(typed(0)).await;
+    phone.acknowledge();
+    phone = phone_of(&fleets.new, folder.path());
+    assert_eq!(phone.recover(typed(1)).await.name(), "key");
+    first.name() == "refused"
+}
+
+/// See `journal/bugs/receipt-of-a-dropped-fleet.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_receipt_guards_the_password_after_the_file_has_dropped_its_fleet() {
+    assert!(is_spared_by_the_successors_own_file(true).await);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_receipt_guards_the_password_though_no_file_has_named_both_fleets() {
+    let is_spared = is_spared_by_the_successors_own_file(false).await;
+    assert!(is_spared, "known issue");
 }
 
 /// See `journal/bugs/account-clings-to-a-dead-fleet.md`.
