@@ -10,6 +10,7 @@ use hushvault_ops::events::{Cursor, Reader, ReaderKey, open_page};
 use hushvault_ops::files;
 use serde_json::Value;
 
+use crate::chips::Copied;
 use crate::rig::*;
 
 fn lines(rig: &Rig, arguments: &[&str]) -> Vec<Value> {
@@ -237,4 +238,40 @@ async fn a_restarted_box_makes_no_gap_while_one_that_is_paused_or_cut_off_has_th
             .is_ok()
     })
     .await;
+}
+
+/// See journal/bugs/cursor-ahead-of-the-fleet.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow"]
+async fn a_cursor_from_a_history_that_was_undone_hears_of_a_gap_and_goes_on() {
+    let rig = Rig::five().await;
+    let stop = || futures_util::future::join_all(rig.boxes().iter().map(|it| it.stop()));
+    let reopen = async || {
+        rig.boxes().iter().for_each(|it| it.restart().unwrap());
+        rig.reopen().await.unwrap();
+        rig.all_seated().await;
+    };
+    let cursor = |lines: &[Value]| lines.last().unwrap()["cursor"].as_str().unwrap().to_owned();
+    stop().await;
+    let machines = Vec::from_iter(rig.boxes().iter().map(|it| {
+        let chip = Copied::chip(rig.folder(), it.number);
+        (it, it.image().unwrap(), chip)
+    }));
+    // The second era puts the cursor ahead of all that the restored machines will commit.
+    reopen().await;
+    stop().await;
+    reopen().await;
+    let ahead = cursor(&lines(&rig, &["--after", "start"]));
+    stop().await;
+    for (one, disk, chip) in machines {
+        one.restore(&disk).unwrap();
+        chip.put(rig.folder(), one.number);
+    }
+    reopen().await;
+
+    let first = lines(&rig, &["--after", &ahead]);
+    assert_eq!(first[0]["gap"], true, "{first:?}");
+    rig.people().enroll(0..1);
+    let rest = lines(&rig, &["--after", &cursor(&first)]);
+    assert_eq!((told(&rest), rest.len()), (vec!["enrolled 10".into()], 2));
 }

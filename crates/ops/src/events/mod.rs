@@ -114,15 +114,16 @@ impl Reader {
         let asked = Instant::now();
         let (Page { logs, .. }, is_current) = self.ask_for_every_event(after, is_current).await?;
         if is_current {
-            ensure!(
-                (0..LOGS).all(|log| after[log] <= logs[log].through),
-                "the cursor is ahead of the fleet; leave it out to read all that the boxes keep"
-            );
             self.confirmed = Some(asked);
         }
+        // A box may lag behind the cursor. The fleet does so only if it has been rolled back.
+        let cursor: [Position; LOGS] = std::array::from_fn(|log| match is_current {
+            true => logs[log].through,
+            false => logs[log].through.max(after[log]),
+        });
         Ok(News {
-            gap: logs.iter().any(|it| it.gap.is_some()),
-            cursor: Cursor(std::array::from_fn(|log| logs[log].through.max(after[log]))),
+            gap: (0..LOGS).any(|log| logs[log].gap.is_some() || cursor[log] < after[log]),
+            cursor: Cursor(cursor),
             has_more: logs.iter().any(|it| it.has_more),
             events: logs.into_iter().flat_map(|it| it.events).collect(),
         })
