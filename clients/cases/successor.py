@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 
 from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same, with_check, with_pepper
+from costs import choose_a_folder
 from relay import Relay
 from stage import PASSWORD, Fleet, Stage
 from two_fleets import KEY, Name
@@ -184,6 +185,20 @@ def a_receipt_that_was_carried_to_the_successor_awaits_no_write_there(stage: Sta
     nameless = bytes([5, 64, 0, 0, 0, 0, 3]) + bytes(48)
     stage.new_phone()
     stage.expect("unknown maybe_changed", "resume", with_check(5, bytes.fromhex(stage.fleet.file["fleet"]), nameless, stage.name))
+
+
+@case
+def a_receipt_of_the_old_fleet_guards_the_password_when_the_file_names_only_the_successor(stage: Stage) -> None:
+    folder = choose_a_folder(stage)
+    enroll_in_the_old(stage)
+    new_phone(stage, stored="unsaved")
+    stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD)
+    stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD + "!")
+    assert len(list(folder.iterdir())) <= 2, "a note has outlasted its receipt"
+    same(tablet(stage).app(stage.fleet, stage.other).ask("move", NEW_PASSWORD + "!"), "active 10")
+    stage.new_phone(stored="unsaved")
+    stage.expect("refused maybe_changed", "recover", PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD + "!")
 
 
 @case

@@ -30,7 +30,8 @@ const NOTICE_MS = 3000;
 /** A call follows an account that is erased or moves under it, but not for ever. */
 const MOST_LOOKS = 3;
 
-const TAKEN = "this name is taken or locked in the new fleet, so the key stays in the old one";
+const TAKEN =
+  "this name is taken or locked in the new fleet, so the key stays in the old one; if an abandoned move's copy has taken it, change the password and move again";
 const ASTRAY =
   "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
 const IN_THE_WAY =

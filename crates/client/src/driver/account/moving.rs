@@ -33,8 +33,7 @@ const NOTICE_TIME: Duration = Duration::from_secs(3);
 /// A call follows an account that is erased or moves under it, but not for ever.
 const MOST_LOOKS: usize = 3;
 
-const TAKEN: &str =
-    "this name is taken or locked in the new fleet, so the key stays in the old one";
+const TAKEN: &str = "this name is taken or locked in the new fleet, so the key stays in the old one; if an abandoned move's copy has taken it, change the password and move again";
 const ASTRAY: &str = "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
 const IN_THE_WAY: &str = "the new fleet has a copy of an earlier key, so this one stays in the old fleet; upgrade that, or move with a token that may delete";
 const UNSPELLABLE: &str = "a new record cannot have this password; change it, and then move";
