@@ -20,10 +20,10 @@ pub struct MemoFolder {
 }
 
 impl MemoFolder {
-    pub fn new(path: PathBuf, receipts: Receipts, Binding { account, .. }: &Binding) -> Self {
+    pub fn new(path: PathBuf, receipts: Receipts, Binding { fleet, account }: &Binding) -> Self {
         Self {
             path,
-            account: hash(account.as_str().as_bytes()),
+            account: hash(&[&fleet.0, account.as_str().as_bytes()].concat()),
             receipts,
             locked: Vec::new(),
         }
