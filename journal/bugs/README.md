@@ -9,6 +9,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md) \*
 - [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md) \*
 - [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)
+- [After a rollback, the feed's reader failed on its cursor for ever](cursor-ahead-of-the-fleet.md)
 - [The feed took five times its memory](feed-takes-five-times-its-memory.md)
 - [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
@@ -156,6 +157,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repeated erasure erased a later key](repeated-erasure-erases-a-later-key.md)
 - [A lost reply beside a second write misled an app](doubts-beside-a-second-write.md)
 - [A copy of an earlier key blocked a move out of 0.2.0](no-notice-from-0.2.0.md) \*
+- [An abandoned move's copy can block later moves](copy-blocks-a-move.md) \*
 - [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)
 - [Several writes in doubt on a full disk refused every recovery](brief-receipts.md) \*
 - [A save that stalled overwrote a later receipt](a-stalled-save-is-stored-last.md)
@@ -183,7 +185,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A deletion in the new fleet alone was confirmed, and the key stayed](deletion-leaves-the-old-fleet-out.md)
 - [A cut-off move blocks its name for a third fleet's app](third-fleet-meets-a-parked-copy.md) \*
 - [An `Account` kept asking a dead fleet for a name that had moved](account-clings-to-a-dead-fleet.md) \*
-- [A receipt is ignored once the app's file has dropped its fleet](receipt-of-a-dropped-fleet.md) \*
+- [A receipt was ignored once the app's file had dropped its fleet](receipt-of-a-dropped-fleet.md) \*
 - [A spent budget for writes had a deletion refused](spent-budget-blocks-a-name-between-fleets.md)
 - [A cancelled write that had followed a move lost its receipt](cancel-after-a-move-loses-the-receipt.md)
 - [The example services refused a CRLF list with generations](crlf-list-deletes-nobody.md)

@@ -39,9 +39,19 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 The typo still costs two guesses in format 5, with no such place or a full one, once three later tries have gone unanswered too, or after a key has removed the memo. So it does after a move, since the successor cannot open a memo: `an_unseen_typo_costs_no_second_guess_after_another_devices_move` is expected to fail.
 
+**Built for a move, and reverted:** "Try sending the old fleet's memos to its successor". Memos were kept by name alone, and that test still ended with 8 guesses. The successor cannot unseal them, and its salt and pepper make another share of the same password.
+
+| on paper | |
+|---|---|
+| The old fleet says whether the password is a memo's | Its count has stopped, so whoever has the phone could test passwords against the memo without end. |
+| The successor takes the phone's word that a memo's try was counted | Each guess that moved could be made again with another password. |
+| Each try in the old fleet also stores a memo for the new one | This looks sound, if a match gets no verdict there and the phone recalls the old try instead. But every such try would stretch twice and need both fleets, and the lanes would need a new answer. It is not built. |
+
 **Review.** An independent test found two flaws. A key dropped the memos, so a typo that was counted under one cost again. And a try that is counted under a memo's id is `unseen` by its own, so its repeat was made anew after another device's write. Memos now stay in memory, and such a repeat [ends `unknown`](retyped-try-is-said-to-be-free.md).
 
 A later tester killed the tool between its answer and its output, by when the memo had gone. It now stays until `acknowledge` or the next call, as a receipt does. The case is `a_typo_whose_verdict_was_never_acknowledged_is_one_guess_after_a_restart`.
+
+A review asked whether `Memos::clear` forgets too much when its one memo is of a try in doubt. By reading, that happens only when the record has been replaced or is gone, and a memo is good for one version.
 
 The first test also found that an `Account` read the memos only once, and so missed that of a cancelled try whose `Account` was dropped a moment later. Rust now reads them before each try. A cancelled try's memo stays locked until its own `Account` is dropped or makes another call.
 

@@ -28,3 +28,4 @@ But ten moves took ten writes on a TPM. Parks can share one, but a phone waits o
 **What happens.** Calls say `invalid`, and never `no_account`. [Delete the name](../../docs/account-service.md#two-fleets). A phone that holds the key then enrolls it under the next generation.
 
 **Test.** `a_key_outlives_a_rollback_of_the_successor_to_before_its_move` and `a_key_that_has_moved_outlives_an_order_that_gives_up_exactness` are expected to fail. `moves_cost_a_tpm_no_write` failed with the attempt.
+`a_name_that_is_stranded_between_the_fleets_is_deleted_while_the_old_one_counts` is expected to fail too: after the order `predecessor`, [such a name cannot be deleted](deletion-leaves-the-old-fleet-out.md) until `--gone`.
