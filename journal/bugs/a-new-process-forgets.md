@@ -39,7 +39,7 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 The typo still costs two guesses in format 5, with no such place or a full one, once three later tries have gone unanswered too, or after a key has removed the memo. So it does after a move, since the successor cannot open a memo: `an_unseen_typo_costs_no_second_guess_after_another_devices_move` is expected to fail.
 
-**Built for a move, and reverted:** "Try sending the old fleet's memos to its successor". Memos were kept by name alone, and that test still ended with 8 guesses. The successor cannot unseal them, and its salt and pepper make another share of the same password.
+**Built for a move, and reverted:** `ec8ee714`, "Try sending the old fleet's memos to its successor". Memos were kept by name alone, and that test still ended with 8 guesses. The successor cannot unseal them, and its salt and pepper make another share of the same password.
 
 | on paper | |
 |---|---|
