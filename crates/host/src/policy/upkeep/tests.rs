@@ -108,6 +108,22 @@ fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_tha
     );
 }
 
+/// See `journal/bugs/wait-for-a-silent-neighbour.md`.
+#[test]
+fn a_neighbour_that_has_missed_a_request_is_not_waited_for() {
+    let mut cx = one_of_45(19);
+    cx.now = Duration::from_secs(1);
+    let waits = |source: &Source| {
+        source.leaves_to_a_neighbour(&Shared::default().at(&cx), 0, 1 << 30, Duration::ZERO)
+    };
+    let mut source = Source::new(&cx, 0);
+    assert!(waits(&source));
+    source.put_last(18);
+    assert!(!waits(&source));
+    source.look_nearer(&cx);
+    assert!(waits(&source));
+}
+
 #[test]
 fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
     let (cx, mut shared, mut asked) = (one_of_45(18), Shared::default(), Vec::new());
