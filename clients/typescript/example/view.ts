@@ -19,7 +19,6 @@ function showTriesLeft(left: number): void {
     ...Array.from({ length: 10 }, (_, at) => make("i", "", at < left ? "" : "spent")),
   );
 }
-showTriesLeft(10);
 
 function log(words: string, tone: Tone, ms?: number): void {
   const line = make("li", words, tone);

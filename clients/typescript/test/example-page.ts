@@ -159,6 +159,8 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await notice("Your new password is set.");
   await lose();
   await page.reload();
+  await field.waitFor();
+  assert.equal(await page.locator("#left").textContent(), "?", "it has heard no count yet");
   await submit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "10");
