@@ -10,6 +10,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md) \*
 - [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)
 - [After a rollback, the feed's reader failed on its cursor for ever](cursor-ahead-of-the-fleet.md)
+- [The feed's reader never got past a gap on a slow link](reader-never-passes-a-gap.md)
 - [The feed took five times its memory](feed-takes-five-times-its-memory.md)
 - [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
@@ -124,6 +125,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [In the example services, one person's name could pass for another's](a-name-passes-for-another.md)
 - [A second run of a list deleted the key of a number's next owner](second-run-deletes-the-next-owner.md)
 - [A run of deletions ended in success, and had not deleted everyone](deletions-succeed-undone.md)
+- [The example page showed ten tries after every reload](page-shows-ten-tries.md)
 - [A second tab of the example page wiped a live backup](second-tab-wipes-a-backup.md)
 - [The example services ran only beside a healthy local fleet](example-services-need-a-local-fleet.md)
 - [A repeated write claimed a record that the phone had seen go](repeat-claims-a-record-that-is-gone.md)

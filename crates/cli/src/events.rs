@@ -44,7 +44,7 @@ pub struct Args {
     /// Print no events, but the alias that stands for this name in them. It may be given many times.
     #[arg(long, value_name = "NAME", value_parser = name, conflicts_with_all = ["account", "after", "follow"])]
     alias_of: Vec<AccountId>,
-    /// Fail once no box has served it for so long.
+    /// After a failure, keep trying for so long.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     patience: u64,
 }
@@ -146,21 +146,49 @@ impl Args {
     }
 
     async fn patiently<T>(&self, mut work: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-        let (began, mut has_warned) = (Instant::now(), false);
-        loop {
-            match work().await {
-                Err(error) if began.elapsed() < Duration::from_secs(self.patience) => {
-                    if !std::mem::replace(&mut has_warned, true) {
-                        eprintln!("Warning: {error:#}. Trying again for {} s.", self.patience);
-                    }
-                    tokio::time::sleep(Reader::PAUSE).await;
-                }
-                done => return done,
-            }
+        let mut done = work().await;
+        // The reader's wait for a gap also begins at the first failure, and must fit.
+        let (began, patience) = (Instant::now(), Duration::from_secs(self.patience));
+        if let Err(error) = &done
+            && !patience.is_zero()
+        {
+            eprintln!("Warning: {error:#}. Trying again for {} s.", self.patience);
         }
+        while done.is_err() && began.elapsed() < patience {
+            tokio::time::sleep(Reader::PAUSE).await;
+            done = work().await;
+        }
+        done
     }
 }
 
 fn name(text: &str) -> Result<AccountId> {
     Ok(AccountId::new(text)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+
+    use super::*;
+
+    /// See `journal/bugs/reader-never-passes-a-gap.md`.
+    #[tokio::test]
+    async fn a_slow_first_read_uses_up_none_of_the_patience() {
+        let words = ["events", "--admins=nowhere", "--key=none", "--patience=1"];
+        let matches = Args::augment_args(clap::Command::new("events")).get_matches_from(words);
+        let args = Args::from_arg_matches(&matches).unwrap();
+        for (failures, succeeds) in [(1, true), (2, false)] {
+            let mut reads = 0;
+            let read = args.patiently(async || {
+                reads += 1;
+                if reads <= failures {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    anyhow::bail!("a box that does not answer may have them");
+                }
+                Ok(())
+            });
+            assert_eq!(read.await.is_ok(), succeeds);
+        }
+    }
 }
