@@ -47,6 +47,11 @@ The typo still costs two guesses in format 5, with no such place or a full one, 
 | The successor takes the phone's word that a memo's try was counted | Each guess that moved could be made again with another password. |
 | Each try in the old fleet also stores a memo for the new one | This looks sound, if a match gets no verdict there and the phone recalls the old try instead. But every such try would stretch twice and need both fleets, and the lanes would need a new answer. It is not built. |
 
+An independent tester found two more ways. Both are open, and no fix was built for either.
+
+- *A TypeScript `Account` reads the memos only as it is made,* so a tab that was already open pays again. Rust reads them before each try, and a file's lock keeps it from those of tries that are under way. A browser's storage has no such lock, so reading alone would let one tab take and remove the memo of another's live try. The test "known issue: a tab that was open before another's typo got no answer sends no memo" shows it.
+- *A try whose first `finish` lost a race with a write has a memo only for the record that is gone.* It gets none for the next, since it may have been counted on the first, whose verdict may differ. A recall after each lost race would settle that, at one more commit. `a_typo_that_lost_a_race_and_then_got_no_answer_is_one_guess_after_a_restart` is expected to fail.
+
 **Review.** An independent test found two flaws. A key dropped the memos, so a typo that was counted under one cost again. And a try that is counted under a memo's id is `unseen` by its own, so its repeat was made anew after another device's write. Memos now stay in memory, and such a repeat [ends `unknown`](retyped-try-is-said-to-be-free.md).
 
 A later tester killed the tool between its answer and its output, by when the memo had gone. It now stays until `acknowledge` or the next call, as a receipt does. The case is `a_typo_whose_verdict_was_never_acknowledged_is_one_guess_after_a_restart`.

@@ -509,3 +509,19 @@ test("a store is listed once for receipts and memos", () => {
   phone.restart({ keepReceiptsIn: storage });
   assert.deepEqual(listed, [0]);
 });
+
+// See journal/bugs/a-new-process-forgets.md.
+test("known issue: a tab that was open before another's typo got no answer sends no memo", async () => {
+  const [phone, keepReceiptsIn, TRY_AFTER] = [new Phone(), newStorage(), 6];
+  const earlier = phone.restart({ keepReceiptsIn });
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(recover(TYPO), "lose", isFinish);
+  const sendsMemos = async (account: typeof earlier) => {
+    phone.account = account;
+    await phone.doubt(recover(TYPO), "hold", isFinish);
+    return phone.held.at(-1)!.message[0] === TRY_AFTER;
+  };
+  const sends = await sendsMemos(earlier);
+  assert.ok(await sendsMemos(phone.restart({ keepReceiptsIn })));
+  assert.throws(() => assert.ok(sends, "known issue"), /known issue/);
+});

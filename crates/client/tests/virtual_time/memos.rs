@@ -112,3 +112,29 @@ fn a_memo_that_is_left_after_the_account_was_made_spares_the_guess_too() {
     deliver_everything(&mut world);
     assert_eq!(world.vault.wrong.len(), 1);
 }
+
+/// See `journal/bugs/a-new-process-forgets.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_typo_that_lost_a_race_and_then_got_no_answer_is_one_guess_after_a_restart() {
+    let (mut world, disk) = (World::usual(), Disk::default());
+    world.session.keep_memos_in(disk.clone());
+    let mut lost = None;
+    world.conduct = at_finish(move |vault, call, _| {
+        if lost.is_none() {
+            vault.write(vault.record.clone());
+        }
+        let is_the_first = lost.get_or_insert_with(|| call.to_vec()) == call;
+        let (_, reply) = vault.serve(call);
+        is_the_first.then_some(reply)
+    });
+    assert_eq!(world.recover("typo").name(), "unknown");
+    assert_eq!(world.vault.wrong.len(), 1);
+    // The first memo is for the version that is gone. This vault would heed it, and a box does not.
+    disk.0.lock().unwrap().remove(0);
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    world.session.keep_memos_in(disk);
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.wrong.len(), 1, "known issue");
+}
