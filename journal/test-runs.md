@@ -213,7 +213,7 @@ Build with `cargo build --release --features tpm`, and run the first six as root
 **Excused calls.** Each record with stalls was judged again without them. No call was then unserved. In the stories, whose tool stalled for 211 s of 715, 748 calls missed their deadlines by over 2 s. Less the stalls that it met, none was over 0.3 s late.
 
 **The small soak's memory.** The largest box grew from 31,696 KiB to 59,612, and the limit was 57,272. A debug build of 0.2.0 grew as much in the same run, from 51,176 to 79,520, and passed only by its larger start. So this is no regression.
-We infer that 10,000 accounts [do not fill the logs before the baseline](soak.md). The whole soak must show that.
+We infer that 10,000 accounts [do not fill the logs before the baseline](soak.md). The whole soak must show that. [Later runs](bugs/memory-keeps-rising.md) bear it out only in part.
 
 **The fuzzers had no seed** for memos, moves, scopes, amendments, the frames for missing records or the newest commands, and never met the link's tags, a block's parity or the double-write buffer. They now have those. The file `owner` and a TPM's files have no target.
 
@@ -231,7 +231,7 @@ The slowest were `fork-lends-its-segments` (seed 440), `tpm-start-keeps-old-mark
 | `resizing-empty-box-counts` | A later change moved its line. | 20 |
 
 **Eras.** The released tests had come to allow a wasted era. Of 75 foundings and 225 reopenings of five boxes on full cores, none wasted one. `a_founding_and_each_calm_reopening_take_one_era` now demands that on processes, and fails if boxes draft at once.
-The tests of a survivor's commit no longer found fleets until one suits. One set-up in `hostile/forks.rs` still repeats its reopening, and `metrics_show_the_distances…` its round if a leader has moved.
+The tests of a survivor's commit no longer found fleets until one suits. One set-up in `hostile/forks.rs` still repeats its reopening, and `metrics_show_the_distances…` its round if a leader has moved. The first [no longer does](test-changes-reviewed.md#demands-that-were-restored).
 
 ## The first testers' scripts, at 0eb9f2e5
 

@@ -483,6 +483,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 ## Untraced
 
 - [Faults that have no test yet](seen-and-not-traced.md) \*
+- [A box's memory keeps rising under a steady load](memory-keeps-rising.md) \*
 
 ## Tests
 
