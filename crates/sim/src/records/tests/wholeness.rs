@@ -298,6 +298,72 @@ fn a_rotation_ends_though_a_page_is_on_no_box() {
     }
 }
 
+/// See `journal/bugs/lost-page-keeps-every-key.md`.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn an_epoch_is_erased_though_a_lately_written_page_is_on_no_box() {
+    assert!(erases_an_epoch_after(|page| page[0] ^= 1), "known issue");
+}
+
+#[test]
+#[ignore = "slow"]
+fn an_epoch_is_erased_if_that_page_is_sound() {
+    assert!(erases_an_epoch_after(|_| ()));
+}
+
+/// Treats one page on every running box. Its segment overlaps blocks that are still on the disk.
+fn erases_an_epoch_after(treat: fn(&mut [u8])) -> bool {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    let accounts = world.enroll_and_age().unwrap();
+    let rotate = |world: &mut World| {
+        let before = says(world, 0).in_force.epochs.current.number();
+        assert!(offer(world, Provision::Rotate));
+        let has_ended = |world: &World| says(world, 0).in_force.epochs.dropped > before;
+        assert_eq!(world.run_until(seconds(60), has_ended), Ok(true));
+        let is_erased = |world: &World| says(world, 0).in_force.epochs.gone > before;
+        world.run_until(seconds(120), is_erased).unwrap()
+    };
+    // The founding epoch's key cannot be erased anyway.
+    assert!(rotate(&mut world));
+    for _ in 0..3 {
+        let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Wrong), 0));
+        world.call_each(tries.collect(), true).unwrap();
+    }
+    world.run_for(seconds(15)).unwrap();
+
+    let files = |world: &World| {
+        let image = world.machines[0].hardware.image();
+        Vec::from_iter(image.keys().filter_map(|it| Name::parse(it)))
+    };
+    let is_block_under = |it: &Name, segment: &Name| {
+        (it.partition, it.log) == (None, segment.log)
+            && it.after < segment.cut
+            && segment.after < it.cut
+    };
+    let all = files(&world);
+    let blocks_under =
+        |segment: &&Name| all.iter().filter(|it| is_block_under(it, segment)).count();
+    let old = (all.iter()).filter(|it| it.partition.is_some() && it.is_old());
+    let segment = old.max_by_key(blocks_under).unwrap();
+    assert!(blocks_under(&segment) > 0);
+    for index in 0..3 {
+        world.process(index).holes.are_excused = true;
+        world.edit_disk(index, |image| {
+            treat(&mut image.get_mut(&segment.to_string()).unwrap()[PAGE..][..PAGE])
+        });
+    }
+
+    let is_erased = rotate(&mut world) || rotate(&mut world);
+    let mut left = files(&world);
+    left.retain(|it| it.epoch <= segment.epoch);
+    assert!(left.iter().all(|it| is_block_under(it, segment)));
+    assert_eq!(is_erased, left.is_empty(), "something else keeps the key");
+    is_erased
+}
+
 /// See `journal/bugs/bad-sector-stalls-a-rotation.md`.
 #[test]
 #[ignore = "slow"]
