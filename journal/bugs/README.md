@@ -37,6 +37,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A failed read of the double-write buffer lost a torn page](unread-buffer-is-dropped.md)
 - [Small damage lost more than its own rows](bad-page-hides-a-good-one.md)
 - [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
+- [One page that is on no box can keep every epoch's key](lost-page-keeps-every-key.md) \*
 - [A bad sector under a lost page stalls a rotation](bad-sector-stalls-a-rotation.md) \*
 - [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md)
 - [A repeated merge removed its sound output, and then met damage](merge-removes-its-last-output.md)

@@ -10,11 +10,11 @@ We had thought that this needed a new format, in which a page could state a rang
 
 An independent test found two flaws in the first version. A box that already had the copy kept the old file, and its key, for ever. And a box that had resealed refused even a sound file of the old name, or deleted it. It now declines that only from peers, and only while all have the same holes. Only the tester's script checks the second.
 
-**Cost.** One more copy of that partition in each epoch. **An old image helps only until its epoch is erased,** which is within a month, [unless a chip was retired](retirement-erases-the-last-copy.md). Before, the key was kept for ever.
+**Cost.** One more copy of that partition in each epoch. **An old image helps only until its epoch is erased,** which is within a month, unless [a chip was retired](retirement-erases-the-last-copy.md) or blocks keep the key. Before, the key was always kept for ever.
 
 **Test.** `a_rotation_ends_though_a_page_is_on_no_box`.
 
-**Limits.** The lost accounts themselves cannot be deleted. Nothing of them is left to erase, and their names stay taken. While any seat's box is away the loss is unproved, and the rotation waits.
+**Limits.** The lost accounts themselves cannot be deleted. Nothing of them is left to erase, and their names stay taken. While any seat's box is away the loss is unproved, and the rotation waits. If the page was written lately, [blocks beneath it can still keep every key from being erased](lost-page-keeps-every-key.md). That is open.
 
 ## A passing read error in a reseal destroyed another page
 
