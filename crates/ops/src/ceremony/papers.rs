@@ -561,6 +561,11 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
             None => {
                 if !was_taken {
                     check_upgraded(admins, &signed.order, &in_force).await?;
+                    // A box of release 0.2.0 would let a chip that has left return.
+                    let before = &report.status.in_force;
+                    if let Ok(after) = before.preview(&signed.order) {
+                        after.target.check_returns(before)?;
+                    }
                 }
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;

@@ -1,8 +1,9 @@
 //! What the tools say of orders that wait, are cancelled, or come late.
 
 use hushvault_kernel::amendment::Provision;
+use hushvault_kernel::charter::Charter;
 use hushvault_kernel::seating::Target;
-use hushvault_lab::ceremony::{OrderFile, Paper};
+use hushvault_lab::ceremony::{OrderFile, Paper, sign};
 use hushvault_ops::operate::{Operator, Restart};
 
 use super::*;
@@ -58,6 +59,29 @@ async fn the_wait_after_a_theft_lasts_while_the_removal_is_queued_and_no_late_or
     let back = Provision::Seats(Target::of(&founders));
     let refusal = rig.folder().amend(back).await.unwrap_err();
     assert_says(&format!("{refusal:#}"), "seat 4 is retired");
+}
+
+/// A box of 0.2.0 would take it.
+#[tokio::test]
+#[ignore = "slow"]
+async fn in_format_5_no_box_is_offered_an_order_that_brings_a_removed_chip_back() {
+    let rig = Rig::on_files_with(|it| Charter { format: 5, ..it }).await;
+    let removal = signed(&rig, "removal", "seats --remove 4", &FOUNDERS);
+    say(&rig, &format!("order submit --dir . --wait 60 {removal}"));
+
+    let (folder, admins) = (rig.folder(), rig.folder().admins().unwrap());
+    let back = Provision::Seats(Target::of(&folder.charter().unwrap()));
+    let mut late = OrderFile::propose_amendment(&admins, back).await.unwrap();
+    let Paper::Amendment(paper) = &mut late.paper else {
+        panic!("it is an amendment")
+    };
+    *paper = sign(paper.order.clone(), &folder.custodians().unwrap());
+    let refusal = late.submit(&admins, None, |_| ()).await.err().unwrap();
+    let refusal = format!("{refusal:#}");
+    assert!(
+        refusal.starts_with("the chip for seat 4 is retired"),
+        "{refusal}"
+    );
 }
 
 #[tokio::test]
