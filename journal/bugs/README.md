@@ -25,7 +25,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [`submit` called an order carried out that a later one had cancelled](replaced-order-is-called-carried-out.md)
 - [The runbook's wait after a theft ended while the stolen chip had its seat](wait-after-a-theft-ends-early.md)
 - [`sign` said that boxes would refuse an order of 0.1.0, and they carried it out](old-order-is-said-to-be-refused.md)
-- [A late cancellation gave a removed chip its seat back](removed-chip-returns.md)
+- [A late cancellation gave a removed chip its seat back](removed-chip-returns.md) \*
 - [A release was called retired though a TPM with the secrets still unsealed for it](retirement-skips-a-coming-seat.md)
 - [A box with damaged blocks never read its segments](reload-skips-the-check.md)
 - [A reply with no bytes proved that a record was on no box](denials-make-a-box-whole.md)
@@ -39,7 +39,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
 - [One page that is on no box can keep every epoch's key](lost-page-keeps-every-key.md) \*
 - [A bad sector under a lost page stalls a rotation](bad-sector-stalls-a-rotation.md) \*
-- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md)
+- [A new chip for a stopped box made its last copy unreadable](retirement-erases-the-last-copy.md) \*
+- [A stolen box's seat cannot be removed while the others lack a page](lacking-page-blocks-a-removal.md) \*
 - [A repeated merge removed its sound output, and then met damage](merge-removes-its-last-output.md)
 - [A segment that was written over a longer one left records behind its end](shorter-layout-leaves-a-tail.md)
 - [Blocks that were kept for a lost page kept locked records](blocks-beneath-a-lost-page.md) \*

@@ -37,3 +37,12 @@ We dropped two options by reasoning. To rotate past no lost page without an orde
 **Cost.** None.
 
 **Test.** The two tests of the first fix now give such an order too. Both fail without this fix, and both fail if no epoch is spared.
+
+## Damage that nobody has noticed
+
+**Open.** An independent tester spoiled that page on all the boxes that stay, while they ran, and then retired the box that had missed a rotation. No box had read the page since, so none refused. Those keys were lost.
+
+**Why no fix removes it.** A box knows only what it last read, and the same page can go bad everywhere a moment after any reading, or after the retirement. That damages more disks than a fleet may lose.
+To read every disk first would only narrow the window, and would leave a stolen chip in its seat for hours. To drop no epoch while a box is away would let one dead box keep every erased record readable.
+
+**Test.** `nor_is_it_if_the_others_have_yet_to_notice_their_damage` is expected to fail.

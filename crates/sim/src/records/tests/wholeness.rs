@@ -36,7 +36,7 @@ fn reopen_with_hollow(world: &mut World, hollow: &[usize]) -> Checked {
     world.run_for(seconds(10))
 }
 
-fn keeping(world: &World, seats: [Seat; 3]) -> Provision {
+fn keeping<const N: usize>(world: &World, seats: [Seat; N]) -> Provision {
     let all = (0..).zip(&world.charter.seats);
     Provision::Seats(Target(
         all.map(|(seat, it)| seats.contains(&seat).then_some(*it))
@@ -593,8 +593,8 @@ fn a_removal_drops_no_epoch_while_a_page_is_lacking_either() {
     stays_until_an_order(&mut world, their_last);
 }
 
-/// Box 2 has missed a rotation, so only its chip has the key of its disk. Then a page goes bad on both others.
-fn with_the_last_copy_in_a_dropped_epoch() -> (World, Vec<usize>) {
+/// Box 2 has missed a rotation, so only its chip has the key of its disk.
+fn with_a_box_in_a_dropped_epoch() -> (World, Vec<usize>) {
     let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
         (it.block_facts, it.tuning) = (1, Tuning::default())
     });
@@ -606,6 +606,12 @@ fn with_the_last_copy_in_a_dropped_epoch() -> (World, Vec<usize>) {
     assert!(offer(&mut world, Provision::Rotate));
     let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > its_last;
     assert_eq!(world.run_until(seconds(120), is_dropped), Ok(true));
+    (world, accounts)
+}
+
+/// Then a page goes bad on both others.
+fn with_the_last_copy_in_a_dropped_epoch() -> (World, Vec<usize>) {
+    let (mut world, accounts) = with_a_box_in_a_dropped_epoch();
     world.cut_all_power();
     (0..2).for_each(|index| world.edit_disk(index, spoil_old_segments));
     world.start_and_order().unwrap();
@@ -626,6 +632,39 @@ fn a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy() {
     let are_whole = |world: &World| (0..3).all(|it| says(world, it).whole);
     assert_eq!(world.run_until(seconds(180), are_whole), Ok(true));
     world.demand_keys(&accounts).unwrap();
+}
+
+/// See `journal/bugs/retirement-erases-the-last-copy.md`.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn nor_is_it_if_the_others_have_yet_to_notice_their_damage() {
+    let (mut world, _) = with_a_box_in_a_dropped_epoch();
+    world.run_for(seconds(15)).unwrap();
+    (0..2).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    assert!(!offer(&mut world, new_chip(2)), "known issue");
+}
+
+/// See `journal/bugs/lacking-page-blocks-a-removal.md`.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn a_stolen_boxs_seat_is_removed_though_the_others_lack_a_page() {
+    let mut world = crate::ailments::tests::calm_with(0, 5, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.cut_all_power();
+    world.machines[4].retired = true;
+    (0..4).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    world.start_and_order().unwrap();
+    let serve = |world: &World| (0..4).all(|it| says(world, it).ready);
+    assert_eq!(world.run_until(seconds(120), serve), Ok(true));
+    world.run_for(seconds(5)).unwrap();
+    assert!(offer(&mut world, Provision::Rotate));
+    world.run_for(seconds(30)).unwrap();
+    let removal = keeping(&world, [0, 1, 2, 3]);
+    assert!(offer(&mut world, removal), "known issue");
 }
 
 /// It may have been stolen.
