@@ -440,8 +440,15 @@ These changes follow the two reviews above.
 | Format 5 in the date's fleet test | It has an expected failure of its own, so that neither format hides the other. |
 | A recalled share counted for any version | It stays dead for every version that it had been sent for. A share that the phone gives up is dead for all. We have not seen this check fail. |
 | Two planted bugs break several guards | We broke each of the seven alone. Five failed a kernel test. The other two got new tests, `boxes_that_have_all_restarted…` and `a_box_drafts_no_ballot_under_an_order…`, and fail those. Each patch names its tests. The runner still plants them together. |
-| `with_a_fork_of_a_later_era` repeated its reopening | It reopens once, and fails if that wastes an era. None did in 64 set-ups on full cores. |
+| `with_a_fork_of_a_later_era` repeated its reopening | **It still does.** With one reopening, in `20b58835`, none of 64 set-ups wasted an era. But a stall can rightly waste one, so that was undone. `a_calm_reopening_takes_one_ballot` has the demand, in the simulator. |
 | `metrics_show_the_distances…` repeats a round in which a leader moved | **It still does,** since a busy machine may rightly move one. `calm_leaders_stay_at_home…` plays the round once in the simulator, and demands the same counts and that no leader moves. |
 | One signing outlasted any restarts in `d6d6d373` | **Not restored,** since it is [the replay that an order must refuse](bugs/order-opens-again.md). `boxes_that_have_all_restarted…` demands that refusal from every box, and that the next signing opens the vault. |
 
-**One workload changed.** The expected failure `long_cuts_beside_endless_elections…` made 12 advances, and would have passed with 11. It now cuts each leader off after 10 ms in place of 100, and makes 15. Its limit and its seed are the same.
+**An independent review read these changes, and the others since `f8f34bc2`.** It approved `demand_tallies`, and noted that a disk that forgets amendments also allows its excuse. It asked for these, which were made:
+
+| change | now |
+|---|---|
+| The expected failure for a TPM's wear paused for 10 ms | It has its 100 ms again. |
+| `stays_until_an_order` always gave an order of seats too | Its callers run both ways. |
+| The test of a stale copy waited 3 s | It waits 1 s again. |
+| The test of vouchers parked with one token throughout | Only the retry does. With a new token that is a later move, [which now costs a deletion](bugs/stale-copy-arrives.md). |

@@ -260,7 +260,7 @@ mod tests {
                 world.run_until(RECOVERY, has_another).unwrap();
                 world.heal(&ways);
             }
-            world.run_for(millis(10)).unwrap();
+            world.run_for(millis(100)).unwrap();
             floors.push(world.machines[0].hardware.floor());
         }
         let writes = in_ten_years(floors, world.now() - began);

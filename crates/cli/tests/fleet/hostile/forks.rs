@@ -221,8 +221,14 @@ async fn with_a_fork_of_a_later_era() -> (Rig, u32) {
     (0..3).for_each(|_| rig.people().recover(CROWD, 10, Some(4)));
     let (fork, admins) = (copy_machines(&rig), rig.layout().admins());
     let later = era_of(&admins).await;
-    roll_back_and_reopen(&rig, &old).await;
-    assert!(era_of(&admins).await < later, "a reopening wasted an era");
+    eventually(
+        "a reopening takes fewer ballots than those two",
+        async || {
+            roll_back_and_reopen(&rig, &old).await;
+            era_of(&admins).await < later
+        },
+    )
+    .await;
     rig.people().lock(0);
 
     black_out(&rig, rig.boxes());

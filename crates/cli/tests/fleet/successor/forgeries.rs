@@ -66,9 +66,8 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         fleet,
         account: account(0),
     });
-    // With one token, a second `park` is a retry and not a later move.
-    let (from, token) = (as_predecessor(old), for_anything(new));
-    let park = |person, version| {
+    let from = as_predecessor(old);
+    let park_with = |token, person, version| {
         let (key, pepper, cost) = (key_of(person), new.credentials(0).pepper, Stretching::CHEAP);
         let stretched = typed(person).stretch(&in_new.fleet, &account(0), pepper.as_ref(), cost);
         let check = Checks::new(pepper.as_ref(), &in_new).of(Spelling::Folded);
@@ -76,7 +75,7 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         let id = key.parking_id(&in_new, version);
         take_with(
             new,
-            token.clone(),
+            token,
             Move::Park {
                 id,
                 from,
@@ -85,6 +84,7 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
             },
         )
     };
+    let park = |person, version| park_with(for_anything(new), person, version);
     let leave = |person: Option<usize>, version| {
         let to = Destination::new(
             &in_new.fleet,
@@ -118,8 +118,10 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         );
     }
     assert!(matches!(tell(notice).await, Ok(Vacant(_))));
-    assert_eq!(park(0, 1).await, Ok(Parked));
-    assert_eq!(park(0, 1).await, Ok(Parked));
+    // With one token, a second `park` is a retry and not a later move.
+    let token = for_anything(new);
+    assert_eq!(park_with(token.clone(), 0, 1).await, Ok(Parked));
+    assert_eq!(park_with(token, 0, 1).await, Ok(Parked));
     assert!(matches!(park(1, 0).await, Ok(Vacant(_))));
     assert!(matches!(park(1, 9).await, Ok(Vacant(_))));
     assert!(matches!(tell(notice).await, Ok(Vacant(_))));
@@ -278,7 +280,7 @@ async fn a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_s
     let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
     assert_eq!(heard, Whereabouts::Parked);
     // Tickets are dated in whole seconds.
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let mut phone = fleets.phone(0);
     assert_is(phone.move_to_successor(typed(0)).await, "active", 10);
     assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));

@@ -535,6 +535,12 @@ fn abandon_a_part(peers_are_whole: bool, judge: impl Fn(bool) + Sync) {
 #[test]
 #[ignore = "slow"]
 fn a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_rotation() {
+    [false, true]
+        .into_iter()
+        .for_each(retire_beside_a_lacking_page);
+}
+
+fn retire_beside_a_lacking_page(seats_follow: bool) {
     let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
         (it.block_facts, it.tuning) = (1, Tuning::default())
     });
@@ -554,19 +560,21 @@ fn a_retirement_drops_no_epoch_while_a_page_is_lacking_until_custodians_order_a_
     world.install(seat, 1, hardware).unwrap();
     let are_on_no_box = |world: &World| says(world, 0).whole;
     assert_eq!(world.run_until(seconds(180), are_on_no_box), Ok(true));
-    stays_until_an_order(&mut world, its_last);
+    stays_until_an_order(&mut world, its_last, seats_follow);
 }
 
-fn stays_until_an_order(world: &mut World, epoch: u32) {
+fn stays_until_an_order(world: &mut World, epoch: u32, seats_follow: bool) {
     let is_dropped = |world: &World| says(world, 0).in_force.epochs.dropped > epoch;
     assert_eq!(world.run_until(seconds(60), is_dropped), Ok(false));
     assert!(offer(world, Provision::Rotate));
     // An order that retires no chip takes nothing back.
-    let serial = says(world, 0).in_force.serial();
-    let is_in_force = |world: &World| says(world, 0).in_force.serial() > serial;
-    assert_eq!(world.run_until(seconds(5), is_in_force), Ok(true));
-    let same_seats = Provision::Seats(says(world, 0).in_force.target);
-    assert!(offer(world, same_seats));
+    if seats_follow {
+        let serial = says(world, 0).in_force.serial();
+        let is_in_force = |world: &World| says(world, 0).in_force.serial() > serial;
+        assert_eq!(world.run_until(seconds(5), is_in_force), Ok(true));
+        let same_seats = Provision::Seats(says(world, 0).in_force.target);
+        assert!(offer(world, same_seats));
+    }
     assert_eq!(world.run_until(seconds(60), is_dropped), Ok(true));
 }
 
@@ -574,6 +582,12 @@ fn stays_until_an_order(world: &mut World, epoch: u32) {
 #[test]
 #[ignore = "slow"]
 fn a_removal_drops_no_epoch_while_a_page_is_lacking_either() {
+    [false, true]
+        .into_iter()
+        .for_each(remove_beside_a_lacking_page);
+}
+
+fn remove_beside_a_lacking_page(seats_follow: bool) {
     let mut world = crate::ailments::tests::calm_with(0, 5, |it| {
         (it.block_facts, it.tuning) = (1, Tuning::default())
     });
@@ -590,7 +604,7 @@ fn a_removal_drops_no_epoch_while_a_page_is_lacking_either() {
     assert!(offer(&mut world, shrink));
     let has_shrunk = |world: &World| seats(world) == 3;
     assert_eq!(world.run_until(seconds(120), has_shrunk), Ok(true));
-    stays_until_an_order(&mut world, their_last);
+    stays_until_an_order(&mut world, their_last, seats_follow);
 }
 
 /// Box 2 has missed a rotation, so only its chip has the key of its disk.
