@@ -9,6 +9,8 @@ An independent review named this limit.
 Every box that can be reached has the same bytes in both. Promise 5 demands that A reopens, since only a minority was lost. Then B reopens too, against promise 1.
 A stand-in has no memory but its file, so no key, signature or speed tells the two apart.
 
+An independent tester found another effect. If the copies are from before the last reopening, its era and a record's version can both be used again. An `Account` with a ticket from the last ten minutes of the undone history then hears `wrong` for the right password, at one guess.
+
 **What was tried.** A stand-in now [remembers its machine, path and inode](copied-stand-in-votes.md). That catches a copy that starts elsewhere. One that is put back in its place passes, and the test below still fails.
 The file's change time would show a restore of the file alone, but also every `chown`, and an image brings it back with the rest. A clock shows only that time has passed, as it has in A. A counter outside the fleet would have to rise before every verdict, and so be a chip itself.
 

@@ -22,7 +22,7 @@ That order counts only if it came while the box that judges was serving with hol
 
 We dropped two options by reasoning. To rotate past no lost page without an order does not help, since this epoch was dropped while every page was sound. To count any `rotate` that has not yet ended would take a routine one for consent, if a page went bad during it.
 
-**Cost.** One more order, and another if every box restarts between the two. The fleet knows only that *some* chip has missed a rotation, so it also asks that for a box that missed none. Nothing that is stored or sent has changed, and a box of 0.2.0 still takes the retirement.
+**Cost.** One more order, and another if every box restarts between the two. The fleet knows only that *some* chip has missed a rotation, so it also asks that for a box that missed none. Nothing that is stored or sent has changed.
 
 **Test.** `a_box_that_missed_a_rotation_is_not_retired_with_the_last_copy` and `such_a_box_is_retired_once_custodians_have_given_its_disk_up`. On processes the tester's order is now refused, and is taken after `rotate`.
 
@@ -38,9 +38,22 @@ We dropped two options by reasoning. To rotate past no lost page without an orde
 
 **Test.** The two tests of the first fix now give such an order too. Both fail without this fix, and both fail if no epoch is spared.
 
+## In mid-upgrade
+
+**How it showed.** An independent tester lost 22 keys beside one box of 0.2.0. The upgraded box refused the retirement, and the old one took it.
+
+**Cause.** `order submit` offered it to every box.
+
+**Fix.** In format 5 it offers `new-chip` and `seats` only to boxes that have signed that they are upgraded and ready, if there are any.
+
+**Cost.** An old box shows its records only [once it has rotated, and lacks none](../wholeness.md). Otherwise no chip is retired in mid-upgrade until most are upgraded, even after a theft. We saw that refusal in a fleet that had never rotated, and the order pass in one that had.
+The tool of 0.2.0 still asks every box.
+
+**Test.** `in_format_5_only_the_upgraded_boxes_are_asked_to_retire_a_chip`. The tester's order is no longer taken.
+
 ## Damage that nobody has noticed
 
-**Open.** An independent tester spoiled that page on all the boxes that stay, while they ran, and then retired the box that had missed a rotation. No box had read the page since, so none refused. Those keys were lost.
+**Open.** An independent tester spoiled that page on all the boxes that stay, while they ran, and then retired the box that had missed a rotation. No box had read the page since, so none refused. Those keys were lost, and likewise if its seat was removed.
 
 **Why no fix removes it.** A box knows only what it last read, and the same page can go bad everywhere a moment after any reading, or after the retirement. That damages more disks than a fleet may lose.
 To read every disk first would only narrow the window, and would leave a stolen chip in its seat for hours. To drop no epoch while a box is away would let one dead box keep every erased record readable.

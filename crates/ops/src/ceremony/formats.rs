@@ -23,11 +23,7 @@ impl<'a> Readers<'a> {
     pub fn of(format: u16, in_force: &'a InForce, reports: impl Iterator<Item = Report>) -> Self {
         let (able, unable) = reports
             .filter(|it| !in_force.is_retired(it.status.incarnation.tenure()))
-            .partition(|it| {
-                it.program
-                    .iter()
-                    .any(|it| it.known.formats.includes(format))
-            });
+            .partition(|it| knows(it, format));
         Self {
             format,
             in_force,
@@ -77,4 +73,8 @@ fn seats(reports: &[Report]) -> BTreeSet<Seat> {
         .iter()
         .map(|it| it.status.incarnation.seat())
         .collect()
+}
+
+pub(super) fn knows(report: &Report, format: u16) -> bool {
+    (report.program.iter()).any(|it| it.known.formats.includes(format))
 }

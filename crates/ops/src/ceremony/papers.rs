@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
+use hushvault_kernel::charter::formats::AFTER_0_2_0;
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
 use hushvault_kernel::hardware::Recall;
 use hushvault_kernel::order::{Order, OrderError, OrderId, Reopening, Signed, SignedOrder};
@@ -20,12 +21,14 @@ use serde::{Deserialize, Serialize};
 use super::draft::is_catching_up;
 use super::draft::{check_history, has_serving_majority};
 use super::effect::await_effect;
-use super::formats::Readers;
+use super::formats::{Readers, knows};
 use super::former::FormerReopening;
 use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, check_lapse, serving_era};
 use super::seats::{Outlook, Progress};
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
-use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
+use crate::admin::{
+    Admin, AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat,
+};
 use crate::turn::Turn;
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -567,8 +570,8 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
                         after.target.check_returns(before)?;
                     }
                 }
-                let answers =
-                    join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
+                let judges = judges(admins, &signed.order, &report.status.in_force).await;
+                let answers = join_all(judges.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
                 was_taken |= answers.iter().any(Result::is_ok);
                 // A box learns a second late that another has its vote back, or all its records.
@@ -593,6 +596,32 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
             "the amendment is not yet in every log; submit it again"
         );
         tokio::time::sleep(5 * GLANCE).await;
+    }
+}
+
+/// Whom to offer it to. A box of release 0.2.0 would give up a chip that has a last copy, so it is asked only if no
+/// later one is ready.
+async fn judges<'a>(admins: &'a Admins, order: &Amendment, in_force: &InForce) -> Vec<&'a Admin> {
+    let mut later = Vec::new();
+    let may_give_up = matches!(
+        order.change,
+        Provision::NewChip { .. } | Provision::Seats(_)
+    );
+    if may_give_up && in_force.format < AFTER_0_2_0 {
+        let if_later = async |admin: &'a Admin| {
+            let (_, report) = admin.signed_report(admins.fleet, None).await.ok()?;
+            (report.status.ready && knows(&report, AFTER_0_2_0)).then_some(admin)
+        };
+        later.extend(
+            join_all(admins.ports.iter().map(if_later))
+                .await
+                .into_iter()
+                .flatten(),
+        );
+    }
+    match later.is_empty() {
+        true => Vec::from_iter(&admins.ports),
+        false => later,
     }
 }
 

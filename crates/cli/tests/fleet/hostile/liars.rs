@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use hushvault_kernel::charter::Charter;
 use serde_json::Value;
 
 use super::*;
-use crate::custodians::{FOUNDERS, command, order, power_cut, say};
+use crate::custodians::{FOUNDERS, command, order, power_cut, say, signed};
 
 const NEARLY_THE_LAST_ERA: u32 = u32::MAX - 1;
 
@@ -438,4 +439,23 @@ async fn hosts_that_hide_a_reopening_get_no_second_one_from_the_same_command() {
     let all = statuses(&admins).await;
     assert!(all.iter().all(|it| it.marks.era <= served));
     say(&rig, &line);
+}
+
+/// A box of 0.2.0 checks less. Here a host that spoils its box's reports stands for one.
+#[tokio::test]
+#[ignore = "slow"]
+async fn in_format_5_only_the_upgraded_boxes_are_asked_to_retire_a_chip() {
+    let rig = Rig::on_files_with(|it| Charter { format: 5, ..it }).await;
+    let chip = say(&rig, "make chip --factory factory.key late");
+    let terms = format!("new-chip --seat 4 --chip {chip}");
+    let file = signed(&rig, "retirement", &terms, &FOUNDERS);
+    let was_asked = Arc::new(AtomicBool::new(false));
+    let noted = was_asked.clone();
+    let old = host(&rig.layout().admins()[0], move |call, _, _| {
+        noted.fetch_or(call.starts_with("POST /amendment"), Relaxed);
+    });
+    let admins = through(&rig, &[old]);
+    say(&rig, &format!("order submit {admins} {file}"));
+    assert_eq!(rig.folder().in_force().await.unwrap().retired.len(), 1);
+    assert!(!was_asked.load(Relaxed));
 }
