@@ -6,6 +6,6 @@
 
 **Fix.** Both now begin at the first failure.
 
-**Cost.** With no box to serve it, the command fails later by the length of one read.
+**Cost.** With no box to serve it, the command fails later by the length of one read. A `--patience` of under 20 still ends before that wait, with an error that names the cause.
 
 **Test.** `a_slow_first_read_uses_up_none_of_the_patience`.

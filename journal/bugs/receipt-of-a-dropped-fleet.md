@@ -18,3 +18,5 @@ It is mended for a phone that has run with the file that names both fleets. It i
 **What is left.** If the phone goes from the old fleet's own file straight to the new one's, or only 0.2.0 has run in between, nothing on it shows that the fleets are related. The new fleet's file would have to go on naming the old one's id.
 
 **Test.** `a_receipt_guards_the_password_after_the_file_has_dropped_its_fleet`, and the case `a_receipt_of_the_old_fleet_guards_the_password_when_the_file_names_only_the_successor`, which all clients run. `a_receipt_guards_the_password_though_no_file_has_named_both_fleets` is expected to fail.
+
+An independent tester also saw that in TypeScript an inherited receipt is not passed on to a third fleet, if the app asked only for the status and never acknowledged it.

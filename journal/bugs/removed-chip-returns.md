@@ -14,3 +14,4 @@
 
 An independent tester brought the chip back with today's `order submit`, which left the check to the boxes, and asked an old one too. It now checks first, at no cost.
 `in_format_5_no_box_is_offered_an_order_that_brings_a_removed_chip_back` shows that.
+The check is seconds old if an admin address is silent. In a fleet with only old boxes, a second tester got the order through in that time.

@@ -44,12 +44,16 @@ We dropped two options by reasoning. To rotate past no lost page without an orde
 
 **Cause.** `order submit` offered it to every box.
 
-**Fix.** In format 5 it offers `new-chip` and `seats` only to boxes that have signed that they are upgraded and ready, if there are any.
+**Fix.** In format 5 it offers `new-chip` and `seats` only to boxes that have signed that they are upgraded, and whose own seats the order leaves alone, if there are any.
+Our first version, `7af63731`, asked only those that were ready just then. A second tester lost 154 keys while the one upgraded box lacked a file, and 22 while it was paused. And that box's host could drop its own retirement.
 
-**Cost.** An old box shows its records only [once it has rotated, and lacks none](../wholeness.md). Otherwise no chip is retired in mid-upgrade until most are upgraded, even after a theft. We saw that refusal in a fleet that had never rotated, and the order pass in one that had.
-The tool of 0.2.0 still asks every box.
+**Cost.** An old box shows its records only [once it has rotated, and lacks none](../wholeness.md). So in a fleet that has never rotated, a retirement in mid-upgrade may have to wait for `rotate`, even after a theft.
+If the upgraded boxes are unready or their hosts drop the order, it fails until they are left out of `--admins`.
 
-**Test.** `in_format_5_only_the_upgraded_boxes_are_asked_to_retire_a_chip`. The tester's order is no longer taken.
+**Test.** The three `in_format_5_…` tests in `hostile/liars.rs`. No test covers a box that falls silent during the command.
+
+**Still open.** A box of 0.2.0 keeps that release's bug. It takes the order from the old tool, or while every upgraded box is silent. That tester also had one carry out a `seats --replace` that had been ordered while all was sound, and lost 22 keys.
+No later program can stop that, so finish a change of seats before an upgrade. This has no test in CI.
 
 ## Damage that nobody has noticed
 

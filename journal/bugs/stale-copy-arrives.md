@@ -10,7 +10,7 @@ Both ways in which it showed are mended. [A third](#what-is-left) is open.
 A second tester sent the bad `park` last, after the old fleet had erased its record. It replaced the only good copy. We had taken later for better, and reverted it.
 
 **Fix.** That attempt is back, with one more rule. A record's pepper check says nothing of its password, so a box may compare two. If they differ, the `park` replaces nothing and hears `vacant`, in any format. Its phone does not leave, and the key stays in the old fleet.
-Copies of one key, version and pepper have one password, unless the old fleet was rolled back. So a replacement changes nothing except after a rollback, and there the later copy is the one to keep.
+Copies of one key, version and pepper have one password, unless the old fleet was rolled back. So a replacement changes no password except after a rollback, and there the later copy is the one to keep.
 
 | option, on paper | why not |
 |---|---|

@@ -44,7 +44,7 @@ pub struct Args {
     /// Print no events, but the alias that stands for this name in them. It may be given many times.
     #[arg(long, value_name = "NAME", value_parser = name, conflicts_with_all = ["account", "after", "follow"])]
     alias_of: Vec<AccountId>,
-    /// After a failure, keep trying for so long.
+    /// After a failure, keep trying for so long. To get past a gap while a listed box is down takes 20.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     patience: u64,
 }

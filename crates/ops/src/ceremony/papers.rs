@@ -532,7 +532,8 @@ fn with_advice_on_signers(why: &str) -> String {
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
 async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
-    let mut was_taken = false;
+    // A judge that falls silent stays one.
+    let (mut was_taken, mut later) = (false, Vec::new());
     loop {
         let (statuses, in_force) = look(admins).await?;
         let (_, report) = admins
@@ -570,8 +571,10 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
                         after.target.check_returns(before)?;
                     }
                 }
-                let judges = judges(admins, &signed.order, &report.status.in_force).await;
-                let answers = join_all(judges.iter().map(|admin| admin.amendment(signed))).await;
+                later.extend(judges(admins, &signed.order, &report.status.in_force).await);
+                let asked =
+                    (admins.ports.iter()).filter(|it| later.is_empty() || later.contains(it));
+                let answers = join_all(asked.map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
                 was_taken |= answers.iter().any(Result::is_ok);
                 // A box learns a second late that another has its vote back, or all its records.
@@ -599,30 +602,26 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
     }
 }
 
-/// Whom to offer it to. A box of release 0.2.0 would give up a chip that has a last copy, so it is asked only if no
-/// later one is ready.
-async fn judges<'a>(admins: &'a Admins, order: &Amendment, in_force: &InForce) -> Vec<&'a Admin> {
-    let mut later = Vec::new();
+/// A box of release 0.2.0 would give up a chip that has a last copy. So such an order goes to these alone, if there are
+/// any: the later boxes whose own seats it leaves alone.
+async fn judges<'a>(admins: &'a Admins, order: &Amendment, before: &InForce) -> Vec<&'a Admin> {
     let may_give_up = matches!(
         order.change,
         Provision::NewChip { .. } | Provision::Seats(_)
     );
-    if may_give_up && in_force.format < AFTER_0_2_0 {
-        let if_later = async |admin: &'a Admin| {
-            let (_, report) = admin.signed_report(admins.fleet, None).await.ok()?;
-            (report.status.ready && knows(&report, AFTER_0_2_0)).then_some(admin)
-        };
-        later.extend(
-            join_all(admins.ports.iter().map(if_later))
-                .await
-                .into_iter()
-                .flatten(),
-        );
-    }
-    match later.is_empty() {
-        true => Vec::from_iter(&admins.ports),
-        false => later,
-    }
+    let after = match before.preview(order) {
+        Ok(after) if may_give_up && before.format < AFTER_0_2_0 => after,
+        _ => return Vec::new(),
+    };
+    let if_one = async |admin: &'a Admin| {
+        let (_, report) = admin.signed_report(admins.fleet, None).await.ok()?;
+        let tenure = report.status.incarnation.tenure();
+        let stays = before.counts(tenure)
+            && after.target.get(tenure.seat) == before.target.get(tenure.seat);
+        (stays && knows(&report, AFTER_0_2_0)).then_some(admin)
+    };
+    let answers = join_all(admins.ports.iter().map(if_one)).await;
+    Vec::from_iter(answers.into_iter().flatten())
 }
 
 fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
