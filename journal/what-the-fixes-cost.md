@@ -222,3 +222,24 @@ phase = [{ name = "light", seconds = 20, recoveries = 100, typo = 0.2, prepared 
 
 No run had a violation, in 1.1 to 1.4 million calls each. The step of 12,870 follows the overload, and twice it missed the bound and sent the search down for good. The third run later served 18,047 with a p99 of 302 ms.
 So the limit may overstate the cost. The CPU for a try at that one rate is 16% more, where at d57ff5b3 it was level. Nothing was profiled.
+
+## With all the fixes to a box
+
+**At 7af63731 the limit is 13,800 tries a second, against 21,600: 36% less. The waits at light load are the same.** Later commits change no code that a box or a gateway runs. The method is that of the last section.
+
+| in order | 0.2.0 | 7af63731 |
+|---|---|---|
+| light load, a right password: median, ms | 95.1; 94.5; 94.6 | 95.1; 95.4; 95.3 |
+| its p99 | 105; 103; 104 | 104; 104; 104 |
+| a wrong one: median | 267; 267; 267 | 267; 268; 267 |
+| its p99 | 277; 281; 280 | 279; 282; 280 |
+| the limit, tries a second | 18,064; 21,564; 22,372 | 13,475; 13,787; 15,347 |
+| boxes' µs a try there | 273; 211; 210 | 345; 347; 309 |
+| the most served in any step | 21,178; 23,404; 24,329 | 18,028; 17,593; 16,548 |
+| served of 26,000 offered | 19,042; 22,958; 23,199 | 16,038; 15,248; 14,983 |
+| recoveries that failed there | 0.0% in each | 0.0%; 0.4%; 0.0% |
+| boxes' µs a try at 12,870 offered | 349; 325; 314 | 361; 358; 380 |
+| p99 there, ms | 112; 109; 109 | 153; 147; 189 |
+| the cores' wait for their host, s | 31.8; 0.8; 1.4 | 1.0; 1.3; 6.3 |
+
+No run had a violation, in 1.2 to 1.4 million calls each. Nothing ran with IFMA or on TPMs.
