@@ -239,3 +239,17 @@ Of 72 scripts that showed bugs in 0.2.0, 62 passed. The one for the README's tes
 
 Eight still showed an open bug or a limit: giving up exactness, a successor's rollback, the second signing, rival writes, a fleet that is left out, the library of 0.1.0, a change without its receipt, and another keypad's digits.
 Two could not finish their set-up. One needs writes under a wrong pepper, which are now denied. It has not been ported. The other's reopening is now refused for having two histories. A port of it then heard `locked`, and an independent review found that the port keeps its demand.
+
+## The long checks, after the last fixes to a box
+
+The box and the gateway were those of `d0c35101`, which no later commit changes. The machine was busy throughout, and the fleets' files were on one disk.
+
+| check | cores | result |
+|---|---|---|
+| `verification/planted/run`, in eight shares | spare ones | caught all 109. The slowest was `gives-up-records`, by seed 259 |
+| `verification/faults/run --seed 9201` | 4 | no promise broke in 337,547 calls and 27 scenes. It **failed** one check of effort: no account of `lost_pages` was refused. Why was not traced |
+| `hushvault soak --out DIR` | 18 | **failed** its check of service, as below |
+
+**The whole soak on a disk.** The history was sound through 1,000 faults, and the audit got every key. Memory and open files stayed within their limits: the largest box went from 180,360 KiB to 246,404, with 252,452 allowed.
+But 36,991 of 756,291 owed calls failed, and the vault once closed when it should not have. Compilers at the lowest priority shared its cores, and the scenes above its disk. The generator was up to 2 s late, ran out of its 20,000 files and dropped 64,720 calls.
+The median wait was 580 ms before any fault, and 113 ms after the last. That points to the machine, but does not show it.

@@ -48,7 +48,7 @@ We dropped two options by reasoning. To rotate past no lost page without an orde
 Our first version, `7af63731`, asked only those that were ready just then. A second tester lost 154 keys while the one upgraded box lacked a file, and 22 while it was paused. And that box's host could drop its own retirement.
 
 **Cost.** An old box shows its records only [once it has rotated, and lacks none](../wholeness.md). So in a fleet that has never rotated, a retirement in mid-upgrade may have to wait for `rotate`, even after a theft.
-If the upgraded boxes are unready or their hosts drop the order, it fails until they are left out of `--admins`.
+If the upgraded boxes are unready or their hosts drop the order, it fails until they are stopped or left out of `--admins`. The refusal then wrongly suggests a reopening.
 
 **Test.** The three `in_format_5_…` tests in `hostile/liars.rs`. No test covers a box that falls silent during the command.
 

@@ -16,7 +16,12 @@
 
 ## Seen once or twice
 
-- With a page lost everywhere and a box dead, the order `seats` is refused.
+- [The whole soak on a disk](../test-runs.md#the-long-checks-after-the-last-fixes-to-a-box) lost 5% of its owed calls, and the vault closed once.
+- With a journal that was slow to read, a reopening used up eras.
+- With the same blocks spoiled on every box, a reopening took 30 s.
+- Two boxes' ledger digests differed at one index, just after the reopening from 0.1.0.
+- A slow rebuild said that it needed 25 million seconds more.
+- Boxes that had only missed a reopening drew the warning about restored images.
 - A connection with half a request head closes after 17 s, not 10.
 - A receipt took 49 s to reach Chromium's disk.
 
@@ -28,6 +33,10 @@
 - A signal may make the TPM's keeper lose its last write. A mock device showed that, and 21 stops under systemd did not.
 - A box cuts off a page of the feed that takes over 10 s to send.
 - A gateway measures delay by the wall clock.
+- A gateway may panic if a new seat links before its list of boxes has grown.
+- The example services keep their aliases and cursor when their `fleet.json` is replaced, and then warn nobody.
+- `resume` of a reset that 0.1.0 sent twice may say `changed` after another device's write.
+- A rotation that a box missed can pass for [consent to its retirement](retirement-erases-the-last-copy.md), at a box that already had holes. That was seen, but lost no key.
 
 **A reopening in the simulator.** Seed 364 with amendments once ended with "honest disks and custodians could not reopen", on a tree that was never committed. No check of safety failed. It passes on a dozen trees from that hour, among them `276e8e50` and `50748d7d`. Our guess is a ballot that counted on a chip with no say, which costs a further attempt.
 At `0eb9f2e5` it passes, and seeds 400 to 1,300 had no such failure.
