@@ -249,6 +249,9 @@ The box and the gateway were those of `d0c35101`, which no later commit changes.
 | `verification/planted/run`, in eight shares | spare ones | caught all 109. The slowest was `gives-up-records`, by seed 259 |
 | `verification/faults/run --seed 9201` | 4 | no promise broke in 337,547 calls and 27 scenes. It **failed** one check of effort: no account of `lost_pages` was refused. Why was not traced |
 | `hushvault soak --out DIR` | 18 | **failed** its check of service, as below |
+| `RUNS=200000 JOBS=4 verification/fuzz/run` | spare ones | 14 targets found nothing |
+| the example `timing`, with `0 300 memo` | spare ones | no difference in 300,000 tries: t was within 1.5 of 0 in every stage. The load hid most of its planted branches |
+| the first testers' 72 scripts | 4, shared | 61 passed. The ten [named above](#the-first-testers-scripts-at-0eb9f2e5) did as before. One for the feed could not enroll its accounts, and had passed at `f8f34bc2` |
 
 **The whole soak on a disk.** The history was sound through 1,000 faults, and the audit got every key. Memory and open files stayed within their limits: the largest box went from 180,360 KiB to 246,404, with 252,452 allowed.
 But 36,991 of 756,291 owed calls failed, and the vault once closed when it should not have. Compilers at the lowest priority shared its cores, and the scenes above its disk. The generator was up to 2 s late, ran out of its 20,000 files and dropped 64,720 calls.

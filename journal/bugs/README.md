@@ -506,3 +506,4 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [The fleet that 0.2.0 makes for the tests could lack its unsettled change](fixture-is-settled.md)
 - [A software TPM wrote to a folder that a test was removing](tpm-outlives-its-test.md)
 - [The simulator demanded the tally of an account that was on no disk](tally-of-a-lost-row.md)
+- [A test met its own lock on a chip's file](test-meets-its-own-lock.md)

@@ -254,7 +254,7 @@ fn a_failed_install_leaves_nothing_behind_that_another_machine_could_run_as_its_
     let desk = Desk::at(dir.path());
     let [a, thief] = ["a", "thief"].map(|it| desk.machine(it));
     let is_a_chip =
-        |path: PathBuf| hushvault_chip::HeldChip::stand_in(&path, None, Default::default()).is_ok();
+        |path: PathBuf| hushvault_chip::HeldChip::stand_in(&path, None, PATIENCE).is_ok();
     stdout_of(desk.run("hushvault make factory factory.key && touch machines/a/running"));
     assert_fails(&desk.run("./provision a"), "still runs");
     for leftover in [dir.path().join("a.chip"), a.join("chip")] {

@@ -262,7 +262,7 @@ async fn a_stand_in_that_last_served_elsewhere_has_no_say_unless_the_whole_folde
         );
         std::fs::copy(&here, &there).unwrap();
         let key = ChipKey::read(&rig.folder().chip_key()).unwrap();
-        let mut original = HeldChip::stand_in(&there, Some(key), Default::default()).unwrap();
+        let mut original = HeldChip::stand_in(&there, Some(key), PATIENCE).unwrap();
         original.regain().unwrap();
         std::fs::copy(&there, &here).unwrap();
     };

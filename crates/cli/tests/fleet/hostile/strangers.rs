@@ -27,7 +27,7 @@ fn start_box(config: &Config, home: &Path) -> Started {
 }
 
 fn has_the_secrets(chip: &Path) -> bool {
-    HeldChip::stand_in(chip, None, Duration::ZERO)
+    HeldChip::stand_in(chip, None, PATIENCE)
         .unwrap()
         .membership()
         .is_some()
