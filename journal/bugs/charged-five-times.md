@@ -9,7 +9,7 @@ An independent review found this bug.
 
 **Cost.** One command and one fact for each copy, which stays charged for a few seconds. `hushvault_log_refunds` counts these too. If every box restarts within those seconds, a copy may stay charged.
 
-**Test.** `a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost` in `crates/kernel/src/requests/tests/allowance.rs`.
+**Test.** `a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost` in `crates/kernel/src/calls/requests/tests/allowance.rs`.
 On real processes, `a_wrong_try_that_is_sent_to_every_site_at_once_stays_charged_once` repeats the first measurement, and gets 10.
 The simulator's rule was that a lane's refunds do not outnumber its typos. It now follows each refund by name: the lane must hold that very charge, and the try must be a typo or stay charged in another lane.
 The fleet test of an insider took a spent allowance for final, and failed now and then when a copy was refunded afterwards. It now also waits until each charge is a try of its own.

@@ -8,4 +8,4 @@
 
 **Cost.** Not measured. No format changed.
 
-**Test.** `a_row_is_dealt_with_though_it_is_kept_before_its_head_has_been_read`, in `crates/kernel/src/requests/tests/orphans.rs`.
+**Test.** `a_row_is_dealt_with_though_it_is_kept_before_its_head_has_been_read`, in `crates/kernel/src/calls/requests/tests/orphans.rs`.

@@ -9,6 +9,6 @@ An independent tester of the operator's tools found it. It repeated every time.
 
 **Cost.** None.
 
-**Test.** `no_release_is_approved_twice_under_any_version` in `crates/kernel/src/charter/releases.rs`.
+**Test.** `no_release_is_approved_twice_under_any_version` in `crates/kernel/src/governance/releases.rs`.
 
 **Review.** A second independent tester read the fix, and reran the first one's script, which now passes.

@@ -24,7 +24,7 @@ A refill does not say whose charges it takes off. So an insider could have saved
 Only the `issuers` order stops him now, and `AllowanceRefillingFast` pages once refills have made up for 10 million guesses in a day. A lane cannot borrow from another, so each needs the whole rate, and he gets five times that.
 There is a new command, a new fact and a new field of the status, and the saved tables have changed.
 
-**Test.** In `crates/kernel/src/requests/tests/allowance.rs`, in virtual time at a ten-thousandth of the size: `peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_they_last`,
+**Test.** In `crates/kernel/src/calls/requests/tests/allowance.rs`, in virtual time at a ten-thousandth of the size: `peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_they_last`,
 `an_insider_gets_one_burst_and_then_the_refills_whatever_hosts_repeat_or_set` and `typos_that_were_saved_up_through_refills_do_not_lengthen_a_burst`. The simulator checks that no lane refills ahead of its clocks.
 [Faster guessing](guessing-outruns-the-refills.md) still spends it.
 

@@ -1,7 +1,7 @@
 //! Ed25519 keys, and the certificates by which a factory vouches for a chip's.
 
 use ed25519_dalek::Signer;
-use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use hushvault_protocol::secret_bytes;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,

@@ -17,7 +17,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use hushvault_kernel::charter::Signature;
+use hushvault_kernel::governance::Signature;
 use hushvault_kernel::hardware::{Advance, Chip, Marks, Recall, SealingKey};
 use hushvault_kernel::keyring::Keyring;
 use hushvault_kernel::keys::Membership;

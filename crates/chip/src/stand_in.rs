@@ -19,7 +19,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::keyring::Keyring;
 use hushvault_kernel::keys::{Membership, Sealer, TAG};
 use hushvault_kernel::tuning::MAX_EPOCH_KEYS;

@@ -308,7 +308,7 @@ fn a_founder_keeps_each_seats_first_claim_though_it_is_sealed_later_or_damaged()
     joined.unwrap();
     let mut claims = chip.hold().unwrap().claims().unwrap();
     let mut keep = |seat, byte| {
-        let claim = hushvault_kernel::charter::PublicKey([byte; 32]);
+        let claim = hushvault_kernel::governance::PublicKey([byte; 32]);
         claims.keep(seat, claim).unwrap()
     };
     assert!(keep(254, 1) && keep(1, 2));

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use hushvault_client::machine::Fleet;
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use hushvault_link::handshake::LinkKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::events::ReaderKey;
@@ -98,10 +98,10 @@ pub struct Charter {
     #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = issuer_key)]
     issuers: Vec<IssuerKey>,
     /// How many wrong guesses the whole fleet judges in one burst. That refills in three hours.
-    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_kernel::charter::Charter::ALLOWANCE)]
+    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_kernel::governance::Charter::ALLOWANCE)]
     allowance: u64,
     /// How many accounts it deletes in one burst. That refills in 120 days.
-    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_kernel::charter::Charter::DELETIONS)]
+    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_kernel::governance::Charter::DELETIONS)]
     deletions: u64,
     #[command(flatten)]
     cost: Cost,

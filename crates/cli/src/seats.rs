@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use hushvault_kernel::Seat;
-use hushvault_kernel::charter::{PublicKey, SeatHolder};
+use hushvault_kernel::governance::{PublicKey, SeatHolder};
 use hushvault_kernel::seating::Target;
 use hushvault_ops::admin::Admins;
 use hushvault_ops::ceremony::Reseating;

@@ -12,7 +12,7 @@ use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::{Amendment, Inheritance, Provision, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending, Extent, Reading, Step};
-use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::governance::{Charter, SeatHolder};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::order::{Order, Reopening, Signed, SignedOrder};

@@ -6,7 +6,7 @@ use std::io;
 use std::rc::Rc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use hushvault_kernel::hardware::{Chip, Disk, Marks, SealingKey};
 
 /// A lying peer can name any offset, and this disk has no holes.

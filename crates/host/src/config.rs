@@ -12,7 +12,7 @@ use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 
 use crate::kernel::Tuning;
-use crate::kernel::charter::PublicKey;
+use crate::kernel::governance::PublicKey;
 use crate::tuning::{CONFIG_GLANCE, MAX_GATEWAYS};
 
 /// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.

@@ -8,14 +8,14 @@ use std::time::Duration;
 pub(crate) use crate as kernel;
 use crate::base::hardware::{DISK_BLOCK, Disk, Position};
 use crate::base::{LOGS, Seat};
-use crate::charter::amendment::Tenure;
-use crate::charter::ballot::{Ballot, Warrant};
-use crate::charter::order::{Incarnation, Reopening, SignedOrder};
-use crate::consensus::opening::Opening;
-use crate::context::Context;
-use crate::keys::{Keys, Membership, Seed};
+use crate::consensus::context::Context;
+use crate::consensus::raft::opening::Opening;
+use crate::consensus::replica::Replica;
+use crate::governance::amendment::Tenure;
+use crate::governance::ballot::{Ballot, Warrant};
+use crate::governance::keys::{Keys, Membership, Seed};
+use crate::governance::order::{Incarnation, Reopening, SignedOrder};
 use crate::ledger::Ledger;
-use crate::replica::Replica;
 
 /// The host's real policy, since the tests of Raft under load need its relays and its pacing. As a dependency it
 /// would bring a second copy of this crate.

@@ -12,82 +12,62 @@
 //!   entropy and the monotonic clock, authenticates and encrypts the links, and starts one vault for one chip.
 //! - **The chip** keeps its secrets and never forgets its marks, or knows that it may have. A TPM that lost power with no
 //!   warning then takes only an order that gives up 25 minutes of commits, wrong guesses included
-//!   (`disk/journal/floor.rs`). A stand-in whose file is put back cannot know.
+//!   (`consensus/journal/floor.rs`). A stand-in whose file is put back cannot know.
 //! - **Its libraries:** `raft` is correct, and the cryptography takes constant time.
 //! - **SPAKE2+:** a phone's share commits it to one password (`docs/threat-model.md` has the argument).
 //!
-//! Each folder may use only those earlier in this table, and `tests/layers.rs` keeps it so.
+//! Each folder may use only those earlier in this table, and nothing uses the last. `tests/layers.rs` keeps it so.
 //!
 //! | | |
 //! |---|---|
 //! | `base` | ids, signatures, the hardware's traits, the tuning |
-//! | `charter` | who is in the fleet, and the custodians' orders |
-//! | `keys` | the fleet's secrets |
-//! | `segments` | immutable files of rows |
-//! | `store` | a log's rows: the latest in memory, and the rest in segments |
-//! | `ledger` | commands, records and the rule |
-//! | `frames` | what boxes say to each other |
-//! | `operator` | what a box tells its operator |
-//! | `disk` | the journal and the store, which block on the disk |
-//! | `storage` | when the ledger counts as durable |
-//! | `context` | what the rest share, and **the boundary with the host** |
-//! | `consensus` | Raft |
-//! | `conversion` | makes this release's files from those of 0.1.0 |
-//! | `replica` | one log: its consensus, proposer, ledger and storage |
-//! | `requests` | what each kind of call asks of the logs, and the choice of lane |
-//! | `calls` | sealed calls, and their cryptography |
-//! | `events` | the feed that the account service reads |
-//! | `vault` | events in, effects out |
+//! | `governance` | who is in the fleet, the custodians' orders, the fleet's secrets |
+//! | `store` | rows by key: the latest in memory, and the rest in sealed files |
+//! | `ledger` | **the rule**, and the commands, counts and records that it acts on |
+//! | `consensus` | the five logs: frames, the journal, Raft, and **the boundary with the host** |
+//! | `calls` | a phone's sealed calls, and what each asks of the logs |
+//! | `vault` | one box: events in, effects out |
+//! | `migrate` | makes this release's files from those of 0.1.0, before the vault starts |
 
 // `crates/twin` compiles this source again, for tools. The tests need to run only once.
 #![cfg(not(all(test, feature = "twin")))]
 
 pub mod calls;
-pub mod charter;
-pub mod conversion;
-pub mod events;
+pub mod governance;
 #[cfg(feature = "twin")]
 #[path = "../../twin/src/inside.rs"]
 pub mod inside;
-pub mod keys;
-pub mod segments;
+pub mod migrate;
 
 mod base;
 mod consensus;
-mod context;
-mod disk;
 #[cfg(test)]
 mod fixtures;
 #[cfg(forgeries)]
 #[path = "../tests/forgeries/attempts.rs"]
 mod forgeries;
-mod frames;
 mod ledger;
-mod operator;
-mod replica;
-mod requests;
-mod storage;
 mod store;
 mod vault;
 
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, keyring, tuning};
-pub use charter::ballot::vouch;
-pub use charter::{amendment, budget, edition, epochs, formats, order, releases, seating};
-pub use context::{Outcome, Receipt, Situation, host};
-pub use disk::distrust_the_cache;
-pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
-pub use disk::store::{StoreDone, StoreJob, StoreWorker, Survey};
+pub use calls::events;
+pub use calls::requests::{Operation, Request, Trying};
+pub use consensus::context::{Outcome, Receipt, Situation, host};
+pub use consensus::frames::{Parcel, Wire};
+pub use consensus::journal::{Found, Journal, JournalDone, JournalJob};
 #[cfg(test)]
 use fixtures::{kernel, policy};
-pub use frames::{Parcel, Wire};
+pub use governance::ballot::vouch;
+pub use governance::operator::{
+    EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, Wholeness, are_connected,
+};
+pub use governance::{amendment, budget, edition, epochs, formats, keys, order, releases, seating};
 pub use ledger::Ledger;
 pub use ledger::command::Attempt;
 pub use ledger::history::Tip;
-pub use operator::{
-    EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, Wholeness, are_connected,
-};
-pub use requests::{Operation, Request, Trying};
-pub use storage::Files;
-pub use store::{Gap, Shelf, Sizes};
+pub use ledger::saving::storage::Files;
+pub use ledger::saving::worker::{StoreDone, StoreJob, StoreWorker, Survey};
+pub use store::{Gap, Shelf, Sizes, distrust_the_cache, segments};
 pub use vault::{Event, Start, Unwelcome, Vault};

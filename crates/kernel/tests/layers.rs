@@ -13,21 +13,12 @@ type Uses = BTreeMap<String, BTreeSet<String>>;
 
 #[test]
 fn each_folder_of_the_kernel_uses_only_those_that_lib_rs_lists_above_it() {
-    let rows = include_str!("../src/lib.rs")
-        .lines()
-        .filter_map(|line| line.strip_prefix("//! | `"));
-    let order: Vec<_> = rows.map(word).collect();
-    for (module, used) in uses(&sources("src")) {
-        let place = order.iter().position(|it| *it == module);
-        let above =
-            &order[..place.unwrap_or_else(|| panic!("add `{module}` to the table in lib.rs"))];
-        for other in used {
-            assert!(
-                above.contains(&&*other),
-                "`{module}` uses `{other}`, which is not a module above it"
-            );
-        }
-    }
+    keeps_to_the_table(include_str!("../src/lib.rs"), &sources("src"));
+}
+
+#[test]
+fn each_part_of_consensus_uses_only_those_that_it_lists_above_it() {
+    keeps_to_the_table(include_str!("../src/consensus/mod.rs"), &consensus());
 }
 
 #[test]
@@ -45,16 +36,17 @@ fn the_modules_of_the_host_form_no_circle() {
 /// A method needs no import, so one that a higher folder added to a lower one's type could hide a circle.
 #[test]
 fn a_type_gets_methods_only_in_its_own_folder() {
-    for sources in [sources("src"), sources("../host/src")] {
+    for sources in [sources("src"), consensus(), sources("../host/src")] {
         assert_eq!(methods_from_outside(&sources), [""; 0]);
     }
 }
 
 #[test]
-fn only_consensus_names_the_raft_crate() {
+fn only_one_folder_names_the_raft_crate() {
     for (path, code) in sources("src") {
+        let code = code.replace("consensus::raft::", "");
         assert!(
-            module(&path) == "consensus" || !code.contains("raft::"),
+            path.starts_with("consensus/raft/") || !code.contains("raft::"),
             "{path}"
         );
     }
@@ -105,6 +97,33 @@ fn a_circle_is_found_however_it_is_written() {
         methods_from_outside(&with("high.rs", "impl Low {")),
         ["high.rs: impl Low {"]
     );
+}
+
+fn keeps_to_the_table(page: &str, sources: &[Source]) {
+    let rows = page.lines().filter_map(|line| line.strip_prefix("//! | `"));
+    let order: Vec<_> = rows.map(word).collect();
+    for (module, used) in uses(sources) {
+        let place = order.iter().position(|it| *it == module);
+        let above = &order[..place.unwrap_or_else(|| panic!("add `{module}` to the table"))];
+        for other in used {
+            assert!(
+                above.contains(&&*other),
+                "`{module}` uses `{other}`, which is not a module above it"
+            );
+        }
+    }
+}
+
+/// The parts of that folder, as if it were a crate of its own.
+fn consensus() -> Vec<Source> {
+    let parts = sources("src/consensus").into_iter();
+    let as_a_crate = |code: String| {
+        code.replace("crate::", "kernel::")
+            .replace("kernel::consensus::", "crate::")
+    };
+    (parts.filter(|(path, _)| path != "mod.rs"))
+        .map(|(path, code)| (path, as_a_crate(code)))
+        .collect()
 }
 
 fn sources(folder: &str) -> Vec<Source> {

@@ -24,7 +24,7 @@ use hushvault_client::Client;
 use hushvault_client::pepper::{Pepper, PepperSecret};
 use hushvault_edge::pass::{Credentials, Pass, PassSecret};
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::pepper;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};

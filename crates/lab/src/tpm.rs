@@ -359,7 +359,7 @@ pub async fn name_chips(folder: &Folder) -> Result<()> {
 pub async fn patiently_attest(
     admin: &Admin,
     terms: &TpmTerms,
-) -> Result<hushvault_kernel::charter::PublicKey> {
+) -> Result<hushvault_kernel::governance::PublicKey> {
     let deadline = Instant::now() + ATTEST_PATIENCE;
     loop {
         match attest(admin, terms).await {

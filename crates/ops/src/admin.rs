@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hushvault_edge::signed_file::SignedFileExt;
 use hushvault_kernel::amendment::Amendment;
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::governance::{Charter, PublicKey};
 use hushvault_kernel::keys::fleet_id;
 use hushvault_kernel::order::{Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};

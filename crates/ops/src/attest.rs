@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hushvault_chip::tpm::evidence::{Claim, Evidence, endorsement_key, inspect};
 use hushvault_chip::tpm::{TpmConfig, extended};
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::releases::{Measurement, TpmTerms};
 
 use crate::admin::Admin;

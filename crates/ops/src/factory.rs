@@ -6,7 +6,7 @@ use hushvault_chip::certificates::SigningKey;
 use hushvault_chip::files::{CHECKSUM, create_private, pack, unpack};
 use hushvault_chip::marks::{BLOCK, MarksCopy};
 use hushvault_chip::{ChipError, Device};
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use zeroize::Zeroizing;
 
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hushvault_chip::certificates::SigningKey;
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_kernel::amendment::Amendment;
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::governance::{Charter, PublicKey};
 use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::order::Signed;

@@ -4,9 +4,9 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hushvault_kernel::conversion::{self, OldJournal, Read, Replay};
 use hushvault_kernel::hardware::{Chip, Disk};
 use hushvault_kernel::keys::Keys;
+use hushvault_kernel::migrate::{self, OldJournal, Read, Replay};
 use hushvault_kernel::{Found, Journal, LOGS, Ledger};
 use zeroize::Zeroizing;
 
@@ -38,8 +38,7 @@ pub fn convert<D: Disk>(
     let sorted = step(3, |log, progress| {
         Replay::sort(&replays, &mut disk(), keys, (&read, log), progress)
     })?;
-    let (found, report) =
-        conversion::finish((&mut disk(), journal), keys, (read, replays, sorted))?;
+    let (found, report) = migrate::finish((&mut disk(), journal), keys, (read, replays, sorted))?;
     tracing::info!(
         accounts = report.accounts,
         missing_records = report.missing_records,

@@ -35,12 +35,12 @@ use hushvault_chip::{HeldChip, random};
 pub use hushvault_curves::{State as Curves, state as curves};
 use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending};
-use hushvault_kernel::charter::{Charter, PublicKey};
-use hushvault_kernel::conversion;
 use hushvault_kernel::events::{Inquiry, Unanswered};
+use hushvault_kernel::governance::{Charter, PublicKey};
 use hushvault_kernel::hardware::{Chip, Disk, Recall};
 use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::{Keys, Membership};
+use hushvault_kernel::migrate;
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_kernel::{
@@ -65,12 +65,12 @@ pub use self::versions::{Known, Mismatch, Program};
 
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
 pub mod kernel {
-    pub use hushvault_kernel::conversion::is_released_file;
+    pub use hushvault_kernel::migrate::is_released_file;
     pub use hushvault_kernel::{
         Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice, Outcome,
         Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker, Survey,
-        Tuning, Unwelcome, Vault, Wire, amendment, budget, charter, formats, hardware, host, order,
-        seating, tuning,
+        Tuning, Unwelcome, Vault, Wire, amendment, budget, formats, governance, hardware, host,
+        order, seating, tuning,
     };
 
     pub mod segments {
@@ -306,7 +306,7 @@ impl Member {
         hushvault_kernel::distrust_the_cache(&mut disk())
             .map_err(|error| ChipError::Io("the disk's folder".into(), error))?;
         let unconverted = |error| ChipError::Io("the conversion of the disk".into(), error);
-        let old = converts.then(|| conversion::begin(&mut disk(), &chip, keys));
+        let old = converts.then(|| migrate::begin(&mut disk(), &chip, keys));
         let old = old.transpose().map_err(unconverted)?;
         let (mut journal, mut found) = Journal::open(disk(), chip, keys, random())
             .map_err(|error| ChipError::Io("the journal's folder".into(), error))?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{MAX_FRAME, Seat, Wire};
 use hushvault_protocol::format::Versions;

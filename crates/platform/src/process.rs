@@ -8,7 +8,7 @@ use std::time::Duration;
 use hushvault_chip::tpm::{BUILT, DEVICE, TpmConfig, TpmHandle, the_hosts_own};
 use hushvault_chip::{ChipError, ChipKey, HeldChip};
 use hushvault_kernel::Tuning;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::releases::{DatedApprovals, Lineage};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 

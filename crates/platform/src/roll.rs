@@ -3,7 +3,7 @@
 use hushvault_chip::Claims;
 use hushvault_kernel::Unwelcome;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::governance::{Charter, PublicKey};
 
 use crate::LinkError;
 

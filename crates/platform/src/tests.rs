@@ -386,7 +386,7 @@ async fn the_founders_chip_takes_no_seed_from_a_peer() {
 
 #[tokio::test]
 async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anothers() {
-    use hushvault_kernel::charter::Signature;
+    use hushvault_kernel::governance::Signature;
     use hushvault_kernel::releases::{Approvals, Measurement, Release, TpmTerms};
 
     use hushvault_chip::tpm::evidence::{AttestationKey, Evidence, Quote, Unproven};

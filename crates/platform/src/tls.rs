@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hushvault_chip::Device;
 use hushvault_chip::certificates::{CHIP_NAME, ed25519_key};
 use hushvault_chip::tpm::TpmHandle;
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};

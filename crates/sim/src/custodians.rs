@@ -1,6 +1,6 @@
 //! The custodians: an honest ceremony, and the orders that careless or corrupt ones would sign.
 
-use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::order::{Order, Reopening, SignedOrder};
 use hushvault_kernel::{LOGS, Status, Wire};

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use ed25519_dalek::{Signer, SigningKey};
 use hushvault_kernel::LOGS;
-use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use hushvault_kernel::hardware::{
     Advance, Chip, DISK_BLOCK, Disk, Marks, Position, Recall, SealingKey,
 };

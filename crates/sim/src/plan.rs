@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hushvault_kernel::Tuning;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_map::Map;
 
 use super::Options;

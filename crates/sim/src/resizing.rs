@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
-use hushvault_kernel::charter::{PublicKey, SeatHolder};
+use hushvault_kernel::governance::{PublicKey, SeatHolder};
 use hushvault_kernel::hardware::{Chip, Position, Recall};
 use hushvault_kernel::seating::Target;
 use hushvault_kernel::{LOGS, Seat, Status};

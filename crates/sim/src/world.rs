@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::governance::{Charter, SeatHolder};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::releases::{Approvals, Measurement, Release, TpmTerms};
 use hushvault_protocol::GUESSES;

@@ -12,8 +12,8 @@ use super::takeover::Recall;
 use super::tallies::Tallied;
 use crate::base::LOGS;
 use crate::base::tuning::{MAX_CONVERTED_LANE_ROWS, MAX_KEPT_ROWS};
-use crate::charter::budget::Budget;
-use crate::keys::{AccountHash, TryId};
+use crate::governance::budget::Budget;
+use crate::governance::keys::{AccountHash, TryId};
 
 /// An account as it is to be found on the disks, long after its last try.
 pub struct Account<'a> {

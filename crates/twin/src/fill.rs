@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use crate::base::hardware::{Chip, Disk, Position};
 use crate::base::{LOGS, encode};
-use crate::disk::journal::{Edit, Job, Journal, JournalJob};
-use crate::frames::Checkpoint;
-use crate::keys::{AccountHash, Keys};
+use crate::consensus::frames::Checkpoint;
+use crate::consensus::journal::{Edit, Job, Journal, JournalJob};
+use crate::governance::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 pub use crate::ledger::facts::Account;
 use crate::ledger::facts::Past;
-use crate::ledger::origin::Origin;
 use crate::ledger::record::Record;
-use crate::segments::{self, Key, Name, Partition, Row, Writer};
+use crate::ledger::saving::origin::Origin;
+use crate::store::segments::{self, Key, Name, Partition, Row, Writer};
 
 /// The entry that all accounts seem to have come in.
 const FILLED_AT: Position = Position {

@@ -19,14 +19,14 @@ use serde::de::DeserializeOwned;
 pub use self::fill::{Account, Fill};
 use crate::base::hardware::{Chip, Disk, Marks, SealingKey};
 use crate::base::{Signature, encode};
-use crate::charter::ballot::{Ballot, Warrant};
-use crate::charter::order::SignedOrder;
-pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
-use crate::frames::{Batch, Frame, LogFrame, Support};
-use crate::keys::Keys;
+use crate::consensus::frames::{Batch, Frame, LogFrame, Support};
+pub use crate::consensus::raft::commit::replay::{Applied, Fork, Replay};
+use crate::governance::ballot::{Ballot, Warrant};
+use crate::governance::keys::Keys;
+use crate::governance::order::SignedOrder;
 use crate::ledger::Ledger;
 use crate::ledger::facts::most_recalls;
-pub use crate::ledger::origin::Origin;
+pub use crate::ledger::saving::origin::Origin;
 
 /// The same value, as the other crate's type.
 pub fn twin<T: DeserializeOwned>(value: &impl Serialize) -> T {

@@ -11,7 +11,7 @@ use super::head::Head;
 use super::lanes::LaneHead;
 use super::rulings::NoRecord;
 use super::stamps::{Carried, Stamp};
-use crate::keys::{AccountHash, TryId};
+use crate::governance::keys::{AccountHash, TryId};
 
 /// One log's.
 #[derive(Default)]

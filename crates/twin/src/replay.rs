@@ -11,12 +11,12 @@ use hushvault_protocol::{AccountId, GUESSES, Version};
 use super::witnessed;
 use crate::base::hardware::Position;
 use crate::base::{LOGS, encode};
-use crate::charter::ballot::{Ballot, Warrant};
-use crate::charter::budget::PerBudget;
-use crate::charter::order::Order;
-use crate::consensus::opening::Opening;
-use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::consensus::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
+use crate::consensus::raft::opening::Opening;
+use crate::governance::ballot::{Ballot, Warrant};
+use crate::governance::budget::PerBudget;
+use crate::governance::keys::{AccountHash, Keys, TryId};
+use crate::governance::order::Order;
 use crate::ledger::Ledger;
 use crate::ledger::command::{Attempt, Command, Enrollment, Milestone, Successor};
 use crate::ledger::lanes::LaneHead;
@@ -325,7 +325,7 @@ fn apply(
         for command in batch.commands {
             let is_overtaken = matches!(&command, Command::Rewrite(it)
                 if ledger.head_of(it.attempt.account).is_being_deleted())
-                && ledger.in_force().format >= crate::charter::formats::AFTER_0_2_0;
+                && ledger.in_force().format >= crate::governance::formats::AFTER_0_2_0;
             let compared = match command.attempt() {
                 _ if is_overtaken => None,
                 Some(attempt) if would_match(ledger, keys, attempt) => {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
+use hushvault_kernel::governance::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::GUESSES;

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::mem::ManuallyDrop;
 use std::time::Instant;
 
-use hushvault_kernel::charter::Signature;
+use hushvault_kernel::governance::Signature;
 use hushvault_kernel::releases::Measurement;
 use hushvault_kernel::tuning::{TPM_AGAIN, TPM_PATIENCE};
 use tss_esapi::abstraction::{AsymmetricAlgorithmSelection, ek};

@@ -22,7 +22,7 @@ use aws_lc_rs::rsa::{
     OAEP_SHA256_MGF1SHA256, OaepPublicEncryptingKey, PublicEncryptingKey, PublicKeyComponents,
 };
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
-use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use hushvault_kernel::releases::{Approvals, Measurement};
 use hushvault_protocol::{FleetId, public_bytes};
 use rustls::pki_types::pem::PemObject;

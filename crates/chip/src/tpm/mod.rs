@@ -25,8 +25,8 @@ use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 use std::{fs, io};
 
-use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::encode;
+use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::keys::{Membership, Sealer, TAG};
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_protocol::secret_bytes;

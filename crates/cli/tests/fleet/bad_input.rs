@@ -8,7 +8,7 @@ use hushvault_client::{BackupKey, Client, Password, Spelling};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::password::NewRecordExt;
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_lab::local::{self, LocalFleet, Server};
 use hushvault_link::ToGateway;
 use hushvault_protocol::exchange::{Binding, Proof, Share};

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use hushvault_client::{Outcome, Password};
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_protocol::wire::{Answer, Purpose};
 use tokio::time::{sleep, timeout};
 

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_lab::ceremony::{KeyKind, OrderFile};
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;

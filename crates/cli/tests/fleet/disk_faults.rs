@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use hushvault_kernel::Stall;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_lab::local::DiskCall::{self, List, Open, Read, Remove, Sync, Write};
 use hushvault_lab::local::{DiskFault, Hosts, LocalBox, LocalFleet, Options};
 use rustix::io::Errno;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 
 use crate::disks::{files, files_named};
 use crate::rig::*;

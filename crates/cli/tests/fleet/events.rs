@@ -2,8 +2,8 @@
 
 use hushvault_edge::envelope::Recipient;
 use hushvault_kernel::amendment::Provision;
-use hushvault_kernel::charter::{Charter, Signature};
 use hushvault_kernel::events::{PageKey, Question};
+use hushvault_kernel::governance::{Charter, Signature};
 use hushvault_kernel::hardware::Position;
 use hushvault_ops::admin::AdminError;
 use hushvault_ops::events::{Cursor, Reader, ReaderKey, open_page};

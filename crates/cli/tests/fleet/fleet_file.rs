@@ -292,7 +292,7 @@ async fn a_recovery_does_not_wait_for_a_gateway_that_never_answers_the_fetch() {
 #[tokio::test]
 async fn the_fleet_signs_only_what_its_custodians_ordered_and_a_statement_vouches_for_every_field_of_it()
  {
-    let rig = Rig::with_charter(|charter| hushvault_kernel::charter::Charter {
+    let rig = Rig::with_charter(|charter| hushvault_kernel::governance::Charter {
         stretching: DEARER,
         ..charter
     })

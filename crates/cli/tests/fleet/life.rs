@@ -5,7 +5,7 @@ use hushvault_client::{Outcome, Password, Stretching};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::exchange::Prover;
 use hushvault_kernel::budget::Budget;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::wire::{Aim, Answer, Finish, Purpose, Try};

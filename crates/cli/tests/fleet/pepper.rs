@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::governance::{Charter, PublicKey};
 use hushvault_kernel::keys::fleet_id;
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_ops::ceremony::KeyKind;

@@ -7,7 +7,7 @@ use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use hushvault_client::{Account, Credentials};
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::{Hosts, Lease, LocalFleet, Options};
 use hushvault_lab::machine;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hushvault_edge::token::Issuer;
 use hushvault_protocol::fleet::Stretching;
 
-use crate::kernel::charter::{Charter, PublicKey, SeatHolder};
+use crate::kernel::governance::{Charter, PublicKey, SeatHolder};
 use crate::kernel::order::Incarnation;
 use crate::kernel::{Seat, Situation, Tuning};
 

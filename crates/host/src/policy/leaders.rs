@@ -6,7 +6,7 @@ use super::context::Context;
 use super::costs::Grade;
 use super::tuning::{HANDOVER_TICKS, LINK_REPORT_TICKS, POOR_TICKS, SETTLE_TICKS};
 use super::words::Notice;
-use crate::kernel::charter::Charter;
+use crate::kernel::governance::Charter;
 use crate::kernel::host::{Follower, Lead};
 use crate::kernel::order::Incarnation;
 use crate::kernel::{Seat, Situation};

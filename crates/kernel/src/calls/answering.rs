@@ -7,10 +7,10 @@ use hushvault_protocol::{AccountId, EnrollmentId};
 
 use super::finish::Unjudged;
 use super::{Line, Precedence, Step, Ticket, moving, open};
-use crate::context::{Decision, Outcome, Receipt};
-use crate::keys::AccountHash;
+use crate::calls::requests::{Operation, Request};
+use crate::consensus::context::{Decision, Outcome, Receipt};
+use crate::governance::keys::AccountHash;
 use crate::ledger::rows::Found;
-use crate::requests::{Operation, Request};
 use crate::store::Stored;
 
 /// A call that waits for the vault.

@@ -6,7 +6,7 @@ use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::{Finish, Link, MAX_MEMOS};
 
 use super::Ticket;
-use crate::keys::{AccountHash, Keys};
+use crate::governance::keys::{AccountHash, Keys};
 use crate::ledger::rule::Forerunner;
 
 /// It leaves out any that is damaged, or for another record, against which that password may have fared otherwise.

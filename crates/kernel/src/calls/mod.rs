@@ -7,11 +7,13 @@
 //! batch, whose calls share the processor's vectors and nothing else. A lone call is a batch of one.
 
 mod answering;
+pub mod events;
 mod finish;
 mod memos;
 mod moving;
 mod open;
 mod reading;
+pub(crate) mod requests;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -37,9 +39,9 @@ pub use self::reading::{Extent, Reading};
 pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
 use crate::base::hardware::Position;
-use crate::keys::Keys;
+use crate::calls::requests::{Grant, Operation, Read, Request, unused};
+use crate::governance::keys::Keys;
 use crate::ledger::funds::Funds;
-use crate::requests::{Grant, Operation, Read, Request, unused};
 use crate::store::Shelf;
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.

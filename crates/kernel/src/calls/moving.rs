@@ -9,10 +9,10 @@ use hushvault_protocol::{AccountId, Version};
 use super::finish::seal;
 use super::ticket::Ticket;
 use crate::base::{PublicKey, Signature};
-use crate::keys::Keys;
+use crate::calls::requests::{Asked, Mover, Moving};
+use crate::governance::keys::Keys;
 use crate::ledger::moves::{Parking, Step};
 use crate::ledger::record::NO_VERSION;
-use crate::requests::{Asked, Mover, Moving};
 
 pub(super) fn check(
     keys: &Keys,

@@ -6,9 +6,9 @@ use std::borrow::Cow;
 use hushvault_protocol::wire::Hint;
 
 use super::{Line, Step, Waiting};
-use crate::keys::AccountHash;
+use crate::calls::requests::Operation;
+use crate::governance::keys::AccountHash;
 use crate::ledger::rows::has_older_writes;
-use crate::requests::Operation;
 use crate::store;
 
 /// A read goes stale only if the account's partition is merged before the vault sees it.

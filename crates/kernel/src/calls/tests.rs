@@ -21,15 +21,15 @@ use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
-use crate::context::{Decision, Outcome};
+use crate::calls::requests::{Operation, Read, Trying};
+use crate::consensus::context::{Decision, Outcome};
 use crate::fixtures::context;
-use crate::keys::{AccountHash, Membership, Seed};
+use crate::governance::keys::{AccountHash, Membership, Seed};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::ledger::record::Record;
 use crate::ledger::rows::Found;
 use crate::policy::admission::{Priority, Rank, Uses};
-use crate::requests::{Operation, Read, Trying};
 
 const RIGHT: u8 = 1;
 const WRONG: u8 = 2;

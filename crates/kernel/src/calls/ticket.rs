@@ -16,11 +16,11 @@ use zeroize::Zeroizing;
 use super::Circumstances;
 use crate::base::encode;
 use crate::base::tuning::TICKET_LIFETIME;
-use crate::keys::{AccountHash, Keys};
+use crate::calls::requests::Grant;
+use crate::governance::keys::{AccountHash, Keys};
 use crate::ledger::dates::Date;
 use crate::ledger::funds::Funds;
 use crate::ledger::rows::TicketHead;
-use crate::requests::Grant;
 
 /// Sealed under a key of this fleet alone.
 #[derive(Serialize, Deserialize)]

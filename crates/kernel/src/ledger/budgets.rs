@@ -8,7 +8,7 @@
 //! has erased it, so an erasure charges the account's wrong tries again, and nothing refunds that.
 //!
 //! Strangers can guess at accounts of their own, so the allowance also refills, a step at a time, up to the founders'
-//! figure. So do the deletions, far more slowly. `requests/refilling.rs` paces the steps.
+//! figure. So do the deletions, far more slowly. `calls/requests/refilling.rs` paces the steps.
 //!
 //! No box can tell a guess from a right password, so guessing that outruns the refills gets somebody refused. Those are
 //! first the accounts with the most wrong guesses: the last part of a log's allowance is a *reserve* for its own accounts
@@ -34,9 +34,9 @@ use crate::base::LOGS;
 use crate::base::tuning::{
     DELETIONS_REFILL_STEPS, DELETIONS_REFILL_TIME, REFILL_STEPS, REFILL_TIME,
 };
-use crate::charter::Charter;
-use crate::charter::budget::{Budget, PerBudget};
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::Charter;
+use crate::governance::budget::{Budget, PerBudget};
+use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
 use crate::ledger::command::{Fence, Refund, Successor};
 

@@ -10,8 +10,8 @@ use super::command::Refund;
 use super::lanes::LaneChange;
 use super::{Committed, Ledger};
 use crate::base::tuning::CHARGES_PER_GENERATION;
-use crate::charter::budget::Budget;
-use crate::keys::{AccountHash, TryId};
+use crate::governance::budget::Budget;
+use crate::governance::keys::{AccountHash, TryId};
 
 /// The even generation and the odd one, each with its number.
 #[derive(Default)]

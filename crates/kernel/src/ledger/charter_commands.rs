@@ -5,11 +5,11 @@ use hushvault_protocol::FleetId;
 use super::Ledger;
 use crate::base::PublicKey;
 use crate::base::hardware::Position;
-use crate::charter::amendment::{
+use crate::governance::amendment::{
     Amendment, CharterCommand, InForce, Inheritance, Provision, Tenure,
 };
-use crate::charter::epochs::Rotation;
-use crate::charter::order::Signed;
+use crate::governance::epochs::Rotation;
+use crate::governance::order::Signed;
 use crate::ledger::Committed;
 
 /// A charter command, with the index of the entry that enacted it.
@@ -34,7 +34,7 @@ impl Ledger {
     }
 
     #[cfg(test)]
-    pub(crate) fn forge(&mut self, charter: crate::charter::Charter, command: CharterCommand) {
+    pub(crate) fn forge(&mut self, charter: crate::governance::Charter, command: CharterCommand) {
         self.in_force.charter = charter;
         self.follow((self.through(), command));
     }

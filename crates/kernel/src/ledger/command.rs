@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::LOGS;
 use crate::base::hardware::Position;
-use crate::charter::amendment::CharterCommand;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::amendment::CharterCommand;
+use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::dates::Dateline;
 use crate::ledger::funds::Round;
 use crate::ledger::lanes::LaneHead;

@@ -9,10 +9,10 @@ use super::moves::Move;
 use super::takeover::{Recall, Takeover};
 use super::versions::Closure;
 use crate::base::NeedsWitness;
-use crate::charter::amendment::CharterCommand;
-use crate::keys::AccountHash;
+use crate::governance::amendment::CharterCommand;
+use crate::governance::keys::AccountHash;
 
-/// What a majority has synced. The ledger knows nothing of Raft, so `consensus/commit.rs` names the witness.
+/// What a majority has synced. The ledger knows nothing of Raft, so `consensus/raft/commit.rs` names the witness.
 pub(crate) struct Committed<T>(T);
 
 impl<T> std::ops::Deref for Committed<T> {

@@ -1,6 +1,6 @@
 //! A floor under the time of day, which is otherwise the host's word.
 //!
-//! A token shows how late it is at least, on its issuer's word. `requests/dating.rs` gathers such dates, and each batch
+//! A token shows how late it is at least, on its issuer's word. `calls/requests/dating.rs` gathers such dates, and each batch
 //! that rests on a token brings one. A log keeps the latest, and voids a batch whose tokens or tickets had ended by then.
 //!
 //! A date counts only while its issuer is in force, so an order ends one that was false.
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Committed, Ledger};
 use crate::base::tuning::DATE_STEP_S;
-use crate::charter::formats::AFTER_0_2_0;
+use crate::governance::formats::AFTER_0_2_0;
 
 /// That issuer has signed that this time has come, in seconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

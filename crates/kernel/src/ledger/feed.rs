@@ -2,7 +2,7 @@
 //!
 //! Events follow from committed entries alone, so every box that applies an entry makes the same. They stay in memory,
 //! and the oldest make room for the newest. From format 6 on the blocks have them too, so a restart finds the latest.
-//! `events.rs` serves them.
+//! `calls/events.rs` serves them.
 
 use std::collections::VecDeque;
 
@@ -16,7 +16,7 @@ use super::rulings::Ruling;
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
 use crate::base::tuning::{FEED_BYTES, FEED_PAGE_EVENTS};
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::keys::{AccountHash, Keys, TryId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::Ledger;
 use super::command::Command;
 use super::head::Head;
-use crate::charter::budget::Budget;
-use crate::charter::formats::AFTER_0_2_0;
+use crate::governance::budget::Budget;
+use crate::governance::formats::AFTER_0_2_0;
 
 /// Rises with whatever can make room for an enrollment or a deletion: an amendment, or a refill of the deletions.
 /// It wraps, but not in the life of a ticket.

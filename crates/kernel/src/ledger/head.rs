@@ -15,7 +15,7 @@ use super::stamps::Stamp;
 use super::tallies::{Tallied, Tallies};
 use super::untold::Untold;
 use super::versions::{DELETED, Maker, Past};
-use crate::keys::{AccountHash, TryId};
+use crate::governance::keys::{AccountHash, TryId};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Head {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::Position;
 use crate::base::tuning::{KEPT_TERMS, KEPT_TERMS_IN_FORMAT_5, NEAR_TERMS, REPORTED_ERAS};
-use crate::charter::formats::AFTER_0_2_0;
+use crate::governance::formats::AFTER_0_2_0;
 
 /// Names a whole ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,13 @@ pub struct Tip {
     /// Before that there may be *gaps*, whose terms are unknown. A gap's first index is listed with the term of the entry
     /// after the gap, so that term comes twice. That entry was committed in its own era, or the gap begins the era.
     terms: Vec<Position>,
+}
+
+/// A place in a log, and a ledger that is complete at least through it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub at: Position,
+    pub tip: Tip,
 }
 
 impl Tip {

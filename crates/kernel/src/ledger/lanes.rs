@@ -2,7 +2,7 @@
 //!
 //! Those matter only until the account's home log shows the tally, or the change settled. So after a few seconds a
 //! lane *forgets* them, which is a pardon in bulk. In exchange it has a *floor* in each home log, and voids the
-//! commands of a box that had not read so far. `requests/forgetting.rs` earns that pardon.
+//! commands of a box that had not read so far. `calls/requests/forgetting.rs` earns that pardon.
 //! Of an account that is locked or deleted it keeps [a tombstone](super::tombstones).
 
 use hashbrown::HashTable;
@@ -18,8 +18,8 @@ use super::stamps::{Stamp, Stamps};
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_LANE_ROWS;
-use crate::charter::budget::Budget;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::budget::Budget;
+use crate::governance::keys::{AccountHash, Keys, TryId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LaneHead {

@@ -6,7 +6,7 @@
 use hashbrown::HashTable;
 
 use crate::base::hardware::Position;
-use crate::keys::AccountHash;
+use crate::governance::keys::AccountHash;
 
 /// It fills a table of 2^16 slots. That is over a minute of one log's tallies at peak, and seconds in a flood.
 pub(super) const GENERATION: usize = 57_344;

@@ -24,7 +24,7 @@ use crate::base::tuning::{
     MAX_IN_LINE, MAX_LINES, MAX_VERSIONS_BEHIND, PATIENCE_TICKS, PLACE_TICKS, REST_TICKS,
     TURN_TICKS,
 };
-use crate::keys::{AccountHash, TryId};
+use crate::governance::keys::{AccountHash, TryId};
 
 #[derive(Default)]
 pub(crate) struct Lines {

@@ -2,11 +2,9 @@
 //!
 //! Every command comes in through [`Ledger::rule_on`]. Tries are in [`rule`], and writes to a record in
 //! [`versions`]. Both see only one account: its row in this log's [`lanes`], or its [`head`] if this log is its home.
-//! Heads are on the disk, so commands carry them: see [`stamps`]. What entries change goes into [`blocks`].
+//! Heads are on the disk, so commands carry them: see [`stamps`]. [`saving`] writes what entries change.
 
-mod blocks;
 pub(crate) mod budgets;
-pub(crate) mod chain;
 mod charges;
 mod charter_commands;
 pub(crate) mod command;
@@ -22,18 +20,17 @@ pub(crate) mod history;
 pub(crate) mod lanes;
 mod last_tallies;
 pub(crate) mod lines;
-mod loading;
 pub(crate) mod moves;
 #[cfg(feature = "twin")]
 #[path = "../../../twin/src/oracle.rs"]
 pub(crate) mod oracle;
-pub(crate) mod origin;
 pub(crate) mod record;
 pub(crate) mod released;
 mod rests;
 pub(crate) mod rows;
 pub(crate) mod rule;
 pub(crate) mod rulings;
+pub(crate) mod saving;
 pub(crate) mod stamps;
 mod takeover;
 pub(crate) mod tallies;
@@ -47,9 +44,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use self::blocks::{Open, Progress};
 use self::budgets::Totals;
-use self::chain::Chain;
 use self::charges::Generations;
 use self::charter_commands::Enacted;
 use self::command::Command;
@@ -63,14 +58,16 @@ use self::lanes::{Forgotten, Lanes};
 use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;
 use self::rulings::{Enrolling, NoRecord::Unsettled, Ruling};
+use self::saving::blocks::{Open, Progress};
+use self::saving::chain::Chain;
 use self::stamps::{Carried, Stamp, Stamps};
 use self::tombstones::Tombstone;
 pub(crate) use self::versions::{Closure, DELETED};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
-use crate::charter::amendment::InForce;
-use crate::keys::{AccountHash, Keys};
+use crate::governance::amendment::InForce;
+use crate::governance::keys::{AccountHash, Keys};
 use crate::store::{Sizes, Store};
 
 /// One log's accounts.

@@ -22,9 +22,9 @@ use super::rulings::NoRecord;
 use super::tallies::Tallied;
 use super::{Committed, Ledger};
 use crate::base::LOGS;
-use crate::charter::budget::Budget;
-use crate::charter::formats::AFTER_0_2_0;
-use crate::keys::{AccountHash, Lineage, TryId};
+use crate::governance::budget::Budget;
+use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::keys::{AccountHash, Lineage, TryId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Transit {

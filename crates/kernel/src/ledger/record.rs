@@ -5,7 +5,7 @@ use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::keys::{AccountHash, Keys, TAG};
+use crate::governance::keys::{AccountHash, Keys, TAG};
 
 /// The version of a name that has never had a record.
 pub const NO_VERSION: Version = 0;

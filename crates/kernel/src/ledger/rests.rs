@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use hushvault_protocol::Version;
 
 use crate::base::tuning::MAX_IN_LINE;
-use crate::keys::TryId;
+use crate::governance::keys::TryId;
 
 #[derive(Default)]
 pub(super) struct Rest {

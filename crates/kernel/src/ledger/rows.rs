@@ -15,9 +15,9 @@ use super::stamps::Stamp;
 use crate::base::encode;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::MAX_UNCLOSED;
-use crate::keys::{AccountHash, TryId};
-use crate::segments::{self, Heads, Key, Row};
+use crate::governance::keys::{AccountHash, TryId};
 use crate::store::Stored;
+use crate::store::segments::{self, Heads, Key, Row};
 
 /// A record in force, on its way to a call.
 pub(crate) struct Found {

@@ -11,7 +11,7 @@
 //! No counter goes up and down. "Count" is the commit of the attempt, and a wrong one is held in the same step that
 //! compares it. The tally only makes that show in `guesses_left`, and earns the pardon.
 //!
-//! "Never more" rests on two things elsewhere: no log loses a commit (see `lib.rs`), and `requests/` reports truly what
+//! "Never more" rests on two things elsewhere: no log loses a commit (see `lib.rs`), and `calls/requests/` reports truly what
 //! the lanes hold. "Never fewer" holds while every lane has allowance left. `docs/proofs.md` has the argument.
 
 mod attempt;
@@ -28,9 +28,9 @@ use super::lanes::{LaneHead, LaneView};
 use super::rulings::Ruling;
 use super::tallies::{Tallied, WrongTry};
 use crate::base::LOGS;
-use crate::charter::budget::Budget;
-use crate::charter::formats::AFTER_0_2_0;
-use crate::keys::{Keys, TryId};
+use crate::governance::budget::Budget;
+use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::keys::{Keys, TryId};
 use crate::ledger::Committed;
 use crate::ledger::command::{HoldCopy, Tally};
 

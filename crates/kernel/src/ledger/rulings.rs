@@ -2,7 +2,7 @@
 
 use hushvault_protocol::Version;
 
-use crate::keys::TryId;
+use crate::governance::keys::TryId;
 use crate::ledger::command::Matched;
 
 /// What became of a committed command.

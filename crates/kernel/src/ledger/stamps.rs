@@ -10,7 +10,7 @@ use super::Ledger;
 use super::head::Head;
 use crate::base::LOGS;
 use crate::base::hardware::Position;
-use crate::keys::{AccountHash, TryId};
+use crate::governance::keys::{AccountHash, TryId};
 use crate::store::Sizes;
 
 /// How far a box had applied one log. Every entry of a new era comes after all of an older one, even those undone.

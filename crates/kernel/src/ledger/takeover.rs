@@ -1,6 +1,6 @@
 //! The last entries of release 0.1.0, and the command that ends them.
 //!
-//! A box converts its disk as far as it knows the logs to be committed (`conversion.rs`). To rule on a later entry then
+//! A box converts its disk as far as it knows the logs to be committed (`migrate/mod.rs`). To rule on a later entry then
 //! would compare before the commit. So those are only translated, and carry their heads and their lanes' rows.
 //!
 //! Boxes convert at different entries, and so keep different rows in their lanes. A log therefore voids all new commands

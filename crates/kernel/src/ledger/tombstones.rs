@@ -3,7 +3,7 @@
 //!
 //! As a lane forgets an account's last fence, or a try that it held, it writes a *tombstone* into its own store. Those go in numbered
 //! lists, with the lane's floors. They take no memory, and are read only if a home log has lost the entry at a floor:
-//! see `requests/forgetting/relocking.rs`.
+//! see `calls/requests/forgetting/relocking.rs`.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,10 +14,10 @@ use super::{Committed, Ledger, Unfinished};
 use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_KEPT_ROWS;
-use crate::charter::formats::AFTER_0_2_0;
-use crate::keys::{AccountHash, TryId};
-use crate::segments::{Key, Record, Row};
+use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::keys::{AccountHash, TryId};
 use crate::store::Stored;
+use crate::store::segments::{Key, Record, Row};
 
 /// So many accounts fit in a row, beside the longest floors. So do so many wrong tries.
 const IN_A_LIST: (usize, usize) = (14, 8);

@@ -1,6 +1,6 @@
 //! Writes that home has begun and not yet settled. From format 6 on, the fleet answers for those, and not their callers.
 //!
-//! Step 1 leaves a row in home's own lane, by which `requests/forgetting.rs` finds the write and finishes it, whatever
+//! Step 1 leaves a row in home's own lane, by which `calls/requests/forgetting.rs` finds the write and finishes it, whatever
 //! has died or restarted meanwhile. The feed tells of the write at step 3, when no lane compares with the old record any
 //! more, and every guess at it has been told.
 
@@ -9,7 +9,7 @@ use super::command::Command;
 use super::feed::Kind;
 use super::head::{Fact, Head};
 use super::rulings::NoRecord;
-use crate::charter::formats::AFTER_0_2_0;
+use crate::governance::formats::AFTER_0_2_0;
 
 /// The events that an account's settling will make, as bits. A deletion may overtake a write whose caller has had its
 /// answer, and that write then counts as just before it.

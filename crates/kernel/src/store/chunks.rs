@@ -5,7 +5,7 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::segments::{Plain, Row};
+use crate::store::segments::{Plain, Row};
 
 const CHUNK: usize = 4096;
 

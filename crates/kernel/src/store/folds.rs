@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::stack::{Stack, Worth};
 use super::{FIRST, Frozen, Merging, Store};
-use crate::segments::Partition;
+use crate::store::segments::Partition;
 
 impl Store {
     /// What a merge may take in. It leaves the segments that end at an owed fold as they are.

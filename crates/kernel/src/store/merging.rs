@@ -7,8 +7,8 @@ use super::stack::{Stack, Worth};
 use super::table::Table;
 use super::{FIRST, Frozen, Recovered};
 use crate::base::hardware::{Disk, Position};
-use crate::keys::Keys;
-use crate::segments::{
+use crate::governance::keys::Keys;
+use crate::store::segments::{
     Heads, Name, Partition, Record, Row, RowBuf, Scan, Segment, Unmerged, Writer, merge,
 };
 

@@ -7,11 +7,14 @@
 //! **A row leaves memory only when sound segments have it, and the log is a window past its last change.** The first
 //! keeps every row on this box. The second lets every box rule alike, with no read.
 
+mod cache;
 mod chunks;
 mod folds;
 mod merging;
+pub(crate) mod parity;
 mod purge;
 mod schedule;
+pub mod segments;
 mod shelf;
 mod sizes;
 mod stack;
@@ -22,6 +25,7 @@ mod unconverted;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+pub use self::cache::distrust_the_cache;
 pub(crate) use self::merging::Merging;
 pub(crate) use self::purge::Purging;
 pub(crate) use self::schedule::{Cut, Schedule};
@@ -35,8 +39,8 @@ use self::table::Table;
 pub(crate) use self::unconverted::{Gleaning, Recovered};
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
-use crate::keys::AccountHash;
-use crate::segments::{Key, Name, Partition, Plain, Record, Row, Segment, Successors};
+use crate::governance::keys::AccountHash;
+use crate::store::segments::{Key, Name, Partition, Plain, Record, Row, Segment, Successors};
 
 const FIRST: u64 = Position::GENESIS.index;
 

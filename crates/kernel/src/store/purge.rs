@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::Store;
 use crate::base::hardware::Disk;
 use crate::base::tuning::PARTITIONS_PER_PURGE;
-use crate::segments::{Heads, Overwrite, Partition, Record, Row, Segment, Successors};
+use crate::store::segments::{Heads, Overwrite, Partition, Record, Row, Segment, Successors};
 
 /// One partition's share of a purge.
 pub(crate) struct Purging {

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Sizes;
-use crate::segments::Partition;
+use crate::store::segments::Partition;
 
 /// The rows that these accounts have in memory are frozen, to be merged into a segment.
 #[derive(Clone, Copy, Serialize, Deserialize)]

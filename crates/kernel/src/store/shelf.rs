@@ -5,8 +5,8 @@ use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use super::stack::Stack;
 use crate::base::LOGS;
 use crate::base::hardware::{Disk, Position};
-use crate::keys::{AccountHash, TryId};
-use crate::segments::{Key, Lookup, Partition, Record, Row, RowBuf, Search, Unreadable};
+use crate::governance::keys::{AccountHash, TryId};
+use crate::store::segments::{Key, Lookup, Partition, Record, Row, RowBuf, Search, Unreadable};
 
 #[derive(Default)]
 pub struct Shelf([RwLock<Stacks>; LOGS]);

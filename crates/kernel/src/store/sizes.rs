@@ -1,6 +1,6 @@
 //! The sizes that every box of a fleet must share. All follow from one number in the founding charter.
 
-use crate::charter::Charter;
+use crate::governance::Charter;
 
 /// The figures are for the usual charter.
 #[derive(Clone, Copy)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use super::FIRST;
 use crate::base::hardware::Position;
-use crate::segments::{Name, Segment};
+use crate::store::segments::{Name, Segment};
 
 /// The newest comes first.
 #[derive(Clone, Default)]

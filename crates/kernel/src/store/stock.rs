@@ -7,7 +7,7 @@ use super::{FIRST, Gap, Store};
 use crate::base::encode;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::MAX_UNREADABLE_FILES;
-use crate::segments::{Finding, Flaws, Name, Partition};
+use crate::store::segments::{Finding, Flaws, Name, Partition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Stock {

@@ -4,7 +4,7 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use super::chunks::Chunks;
-use crate::segments::{Key, Partition, Record, Row, RowBuf};
+use crate::store::segments::{Key, Partition, Record, Row, RowBuf};
 
 #[derive(Default)]
 pub(super) struct Table {

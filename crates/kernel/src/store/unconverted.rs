@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::{Merging, Shelf, Store};
 use crate::base::hardware::Disk;
-use crate::keys::Keys;
-use crate::segments::{Heads, Key, Name, Partition, Record, Row, RowBuf, Segment};
+use crate::governance::keys::Keys;
+use crate::store::segments::{Heads, Key, Name, Partition, Record, Row, RowBuf, Segment};
 
 /// Rows that peers have sent, with their records.
 pub(crate) type Recovered = BTreeMap<Key, RowBuf>;

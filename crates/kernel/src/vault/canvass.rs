@@ -6,10 +6,10 @@ use std::time::Duration;
 use crate::base::hardware::Position;
 use crate::base::tuning::JOIN_MEMORY_TICKS;
 use crate::base::{LOGS, Seat};
-use crate::charter::Charter;
-use crate::charter::ballot::{Ballot, Warrant, vouch};
-use crate::context::Situation;
-use crate::frames::Stance;
+use crate::consensus::context::Situation;
+use crate::consensus::frames::Stance;
+use crate::governance::Charter;
+use crate::governance::ballot::{Ballot, Warrant, vouch};
 
 /// The last stance of each seat.
 #[derive(Default)]

@@ -14,12 +14,12 @@ use super::Vault;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
 use crate::base::{LOGS, Seat};
-use crate::charter::amendment::Provision;
-use crate::charter::formats::AFTER_0_2_0;
-use crate::charter::order::Incarnation;
-use crate::context::host::Host;
-use crate::frames::{Frame, Holding, Inventory, Moment, Service};
-use crate::operator::{Stall, Wholeness};
+use crate::consensus::context::host::Host;
+use crate::consensus::frames::{Frame, Holding, Inventory, Moment, Service};
+use crate::governance::amendment::Provision;
+use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::operator::{Stall, Wholeness};
+use crate::governance::order::Incarnation;
 use crate::store::{Cause, Holes, Stock};
 
 #[derive(Default)]

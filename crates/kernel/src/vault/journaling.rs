@@ -8,11 +8,11 @@ use crate::base::LOGS;
 use crate::base::hardware::{Position, Recall};
 use crate::base::keyring::Epoch;
 use crate::base::tuning::RENEWAL_TIME;
-use crate::context::host::{Effect, Host};
-use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
-use crate::frames::{Kind, RaftFrame};
-use crate::operator::Notice;
-use crate::replica::Replica;
+use crate::consensus::context::host::{Effect, Host};
+use crate::consensus::frames::{Kind, RaftFrame};
+use crate::consensus::journal::{Done, Found, Job, JournalDone, JournalJob};
+use crate::consensus::replica::Replica;
+use crate::governance::operator::Notice;
 
 pub(super) struct Journaling {
     pub found: Found,

@@ -10,11 +10,11 @@ use super::Vault;
 use crate::base::Seat;
 use crate::base::keyring::{Epoch, Erased};
 use crate::base::tuning::{HOLDING_TICKS, KEY_REQUEST_TICKS};
-use crate::charter::releases::{DatedApprovals, Lineage, SignedApprovals};
-use crate::context::host::Host;
-use crate::disk::journal::{KeyJob, KeysDone};
-use crate::frames::{Frame, Holding, KeyFrame, KeyRequest};
-use crate::operator::Notice;
+use crate::consensus::context::host::Host;
+use crate::consensus::frames::{Frame, Holding, KeyFrame, KeyRequest};
+use crate::consensus::journal::{KeyJob, KeysDone};
+use crate::governance::operator::Notice;
+use crate::governance::releases::{DatedApprovals, Lineage, SignedApprovals};
 
 /// A file that has merely been replaced is gone before that.
 const REVIEWS_BEFORE_NAMING: u64 = 30;

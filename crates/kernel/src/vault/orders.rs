@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use super::Vault;
 use crate::base::Seat;
-use crate::charter::amendment::{Amendment, CharterCommand, InForce};
-use crate::charter::formats::FORMATS;
-use crate::charter::order::{OrderError, Signed};
-use crate::context::host::Host;
+use crate::consensus::context::host::Host;
+use crate::governance::amendment::{Amendment, CharterCommand, InForce};
+use crate::governance::formats::FORMATS;
+use crate::governance::order::{OrderError, Signed};
 use crate::ledger::command::Command;
 
 impl<H: Host> Vault<H> {

@@ -2,7 +2,7 @@
 //!
 //! 1. A box that has a reason says that it is *willing*. As with Raft's pre-vote, that binds it to nothing.
 //! 2. Once a majority could open the vault, its chip *promises* the era. Its marks and copies then stand still.
-//! 3. One box drafts a ballot from the promises. Each chip *accepts* one, and `consensus/opening.rs` counts them.
+//! 3. One box drafts a ballot from the promises. Each chip *accepts* one, and `consensus/raft/opening.rs` counts them.
 //!
 //! If the vault does not serve in time, the boxes try again in the next era. Safety rests on the chip's two steps, on the
 //! opener's checks, and here on `follow` alone. `docs/proofs.md` has the argument.
@@ -18,14 +18,14 @@ use crate::base::tuning::{
     SILENT_VOTER_TICKS,
 };
 use crate::base::{LOGS, Seat, Signature};
-use crate::charter::ballot::{Ballot, Warrant, vouch};
-use crate::charter::order::{Incarnation, Order, OrderError, Reopening, SignedOrder};
-use crate::consensus::opening::Opening;
-use crate::context::host::Host;
-use crate::disk::journal::{Job, LogCopy};
-use crate::frames::{Frame, Stance, Support};
-use crate::operator::Notice;
-use crate::replica::Reopened;
+use crate::consensus::context::host::Host;
+use crate::consensus::frames::{Frame, Stance, Support};
+use crate::consensus::journal::{Job, LogCopy};
+use crate::consensus::raft::opening::Opening;
+use crate::consensus::replica::Reopened;
+use crate::governance::ballot::{Ballot, Warrant, vouch};
+use crate::governance::operator::Notice;
+use crate::governance::order::{Incarnation, Order, OrderError, Reopening, SignedOrder};
 
 #[derive(Default)]
 pub(super) enum Phase {

@@ -6,13 +6,13 @@ use super::Vault;
 use crate::base::Seat;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{FOUNDING_EPOCH, LOST_KEY_TICKS, MAX_EPOCH_KEYS, SWITCH_TICKS};
-use crate::charter::amendment::CharterCommand;
-use crate::charter::epochs::Rotation;
-use crate::charter::formats::AFTER_0_2_0;
-use crate::context::host::Host;
-use crate::disk::journal::KeyJob;
-use crate::frames::Holding;
-use crate::operator::EpochStatus;
+use crate::consensus::context::host::Host;
+use crate::consensus::frames::Holding;
+use crate::consensus::journal::KeyJob;
+use crate::governance::amendment::CharterCommand;
+use crate::governance::epochs::Rotation;
+use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::operator::EpochStatus;
 use crate::store::Sizes;
 
 /// The last epoch that has begun, and since when this box has served in the knowledge of that.

@@ -7,11 +7,11 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::Seat;
 use crate::base::tuning::INVENTORY_TICKS;
-use crate::charter::amendment::{CharterCommand, InForce};
-use crate::charter::order::OrderError;
-use crate::context::host::Host;
-use crate::frames::{Frame, Seating, Service};
-use crate::operator::{Notice, are_connected};
+use crate::consensus::context::host::Host;
+use crate::consensus::frames::{Frame, Seating, Service};
+use crate::governance::amendment::{CharterCommand, InForce};
+use crate::governance::operator::{Notice, are_connected};
+use crate::governance::order::OrderError;
 
 impl<H: Host> Vault<H> {
     pub(super) fn in_each_log(&self) -> impl Iterator<Item = &InForce> {

@@ -6,13 +6,13 @@ use std::rc::Rc;
 use super::*;
 use crate::base::hardware::{Marks, Position};
 use crate::base::{PublicKey, Signature};
-use crate::charter::amendment::{Amendment, CharterCommand, Provision};
-use crate::charter::ballot::Ballot;
-use crate::charter::order::{Order, OrderId, Signed};
-use crate::consensus::opening::Opening;
-use crate::disk::journal::{Done, Job, JournalJob, LogCopy};
+use crate::consensus::frames::{Checkpoint, Kind, RaftFrame, Snapshot};
+use crate::consensus::journal::{Done, Job, JournalJob, LogCopy};
+use crate::consensus::raft::opening::Opening;
 use crate::fixtures::{ballot, carried, context, incarnation};
-use crate::frames::{Checkpoint, Kind, RaftFrame, Snapshot};
+use crate::governance::amendment::{Amendment, CharterCommand, Provision};
+use crate::governance::ballot::Ballot;
+use crate::governance::order::{Order, OrderId, Signed};
 use crate::ledger::Committed;
 use crate::ledger::command::Command;
 use crate::ledger::history::Tip;
@@ -349,16 +349,18 @@ fn no_old_frame_on_a_detour_makes_a_box_seem_to_have_no_vote() {
     assert_eq!(votes, [(true, false); 2]);
 }
 
-fn founded(amend: impl FnOnce(&mut crate::charter::Charter)) -> Vault<Policy> {
+fn founded(amend: impl FnOnce(&mut crate::governance::Charter)) -> Vault<Policy> {
     let (mut vault, ..) = box_with(NAMED, Rc::default());
     let mut charter = vault.cx.charter.clone();
     amend(&mut charter);
-    vault.cx.keys = Arc::new(crate::keys::Keys::new(&crate::keys::Membership {
-        seed: crate::keys::Seed::new([0; 32]),
-        charter,
-        tenure: Tenure::default(),
-        signatures: Vec::new(),
-    }));
+    vault.cx.keys = Arc::new(crate::governance::keys::Keys::new(
+        &crate::governance::keys::Membership {
+            seed: crate::governance::keys::Seed::new([0; 32]),
+            charter,
+            tenure: Tenure::default(),
+            signatures: Vec::new(),
+        },
+    ));
     [vault.logs[0].ledger, ..] = Ledger::for_each_log(&vault.cx.keys);
     vault
 }
@@ -397,7 +399,7 @@ fn custodians_who_have_left_office_approve_no_release() {
     let signature = Signature(ed25519_dalek::Signer::sign(&founder, &order.digest()).to_bytes());
     let signatures = vec![(founders, signature)];
     let signed = SignedApprovals::among([Signed { order, signatures }].iter()).unwrap();
-    vault.hear_key_frame(1, crate::frames::KeyFrame::Approvals(signed));
+    vault.hear_key_frame(1, crate::consensus::frames::KeyFrame::Approvals(signed));
     vault.tick_keys();
     assert_eq!(vault.approvals(), None);
 }
@@ -446,7 +448,7 @@ fn an_acceptance_that_is_sent_on_in_another_seats_name_counts_for_no_other_seat(
     vault.reopener.phase = Phase::Following(Opening::new(ballot.clone()).into());
     let signature = |seat| Signature([seat; 64]);
     for (seat, from) in [(2, 2), (1, 2), (1, 0), (1, 9), (1, 1)] {
-        let support = crate::frames::Support {
+        let support = crate::consensus::frames::Support {
             ballot: ballot.clone(),
             seat,
             acceptance: Some(signature(seat)),

@@ -9,8 +9,8 @@ use super::Vault;
 use super::reopening::Phase;
 use crate::base::LOGS;
 use crate::base::tuning::{LOGS_IN_FIRST_SYNC, SHARED_SYNC_TICKS, SPARE_ADVANCES};
-use crate::consensus::Touch;
-use crate::context::host::Host;
+use crate::consensus::context::host::Host;
+use crate::consensus::raft::Touch;
 
 #[derive(Default)]
 pub(super) struct Wear {

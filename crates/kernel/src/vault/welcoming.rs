@@ -6,8 +6,8 @@
 use super::Vault;
 use crate::base::tuning::CHARTER_COMMAND_TICKS;
 use crate::base::{PublicKey, Seat};
-use crate::charter::amendment::{CharterCommand, Tenure};
-use crate::context::host::Host;
+use crate::consensus::context::host::Host;
+use crate::governance::amendment::{CharterCommand, Tenure};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unwelcome {

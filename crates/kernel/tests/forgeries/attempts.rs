@@ -5,8 +5,8 @@
 use serde::{Deserializer, Serializer};
 
 use crate::base::encode;
-use crate::consensus::commit::Majority;
-use crate::keys::{Keys, TryId};
+use crate::consensus::raft::commit::Majority;
+use crate::governance::keys::{Keys, TryId};
 use crate::ledger::budgets::Budgets;
 use crate::ledger::command::{Attempt, Command, Matched, Refund};
 use crate::ledger::head::Head;
@@ -73,11 +73,11 @@ fn using_the_codec_of_commands<'a>(
 fn encrypting_a_presented_proof(keys: &Keys) {
     keys.encrypt_proof([0; 16], ()); // E0308 expected `Here`, found `()`
     Here(()); // E0423 cannot initialize a tuple struct which contains private fields
-    let _ = &keys.proofs; // E0616 field `proofs` of struct `keys::Keys` is private
+    let _ = &keys.proofs; // E0616 field `proofs` of struct `governance::keys::Keys` is private
 }
 
 fn reading_the_seed(keys: &Keys) {
-    let _ = &keys.seed; // E0616 field `seed` of struct `keys::Keys` is private
+    let _ = &keys.seed; // E0616 field `seed` of struct `governance::keys::Keys` is private
 }
 
 fn decoding_a_token_from_zeros() {

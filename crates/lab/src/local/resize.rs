@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::Seat;
 use hushvault_kernel::amendment::{InForce, Provision};
-use hushvault_kernel::charter::SeatHolder;
+use hushvault_kernel::governance::SeatHolder;
 use hushvault_kernel::seating::Target;
 use hushvault_ops::factory::Factory;
 

@@ -1,7 +1,7 @@
 //! A custodian's signing key.
 
 use ed25519_dalek::{Signer, SigningKey};
-use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use hushvault_kernel::order::{Order, Signed};
 use hushvault_protocol::secret_bytes;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_kernel::amendment::InForce;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::hardware::{Marks, Position};
 use hushvault_kernel::order::Reopening;
 use hushvault_kernel::{LOGS, Seat, Status, are_connected, vouch};
@@ -363,7 +363,7 @@ fn running_boxes(statuses: &[Status]) -> BTreeMap<Seat, &Status> {
 mod tests {
     use hushvault_edge::token::Issuer;
     use hushvault_kernel::LogStatus;
-    use hushvault_kernel::charter::{PublicKey, SeatHolder};
+    use hushvault_kernel::governance::{PublicKey, SeatHolder};
     use hushvault_kernel::hardware::Recall;
     use hushvault_kernel::order::{EraProof, Incarnation, Roster, RosterProof};
     use hushvault_protocol::fleet::Stretching;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::TryFutureExt;
 use hushvault_chip::tpm::evidence::Claim;
-use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
+use hushvault_kernel::governance::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::order::Signed;
 use hushvault_platform::Fleet;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use ssh_key::PrivateKey;
 use ssh_key::encoding::{Decode, Decoder, Encode};
 use zeroize::Zeroizing;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::InForce;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::order::{Incarnation, Reopening, SignedOrder};
 use hushvault_kernel::{LOGS, Seat, Status};
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hushvault_kernel::amendment::{Amendment, InForce};
-use hushvault_kernel::charter::{PublicKey, SeatHolder};
+use hushvault_kernel::governance::{PublicKey, SeatHolder};
 use hushvault_kernel::seating::Target;
 use hushvault_kernel::{Seat, Status};
 use serde::Serialize;

@@ -2,7 +2,7 @@
 
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::budget::Budget;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::order::Reopening;
 use hushvault_kernel::{LOGS, Status};

@@ -1,9 +1,9 @@
-//! A reader's key, and its side of the sealed exchange in the kernel's `events.rs`.
+//! A reader's key, and its side of the sealed exchange in the kernel's `calls/events.rs`.
 
 use ed25519_dalek::{Signer, SigningKey};
 use hushvault_edge::envelope::Recipient;
-use hushvault_kernel::charter::{PublicKey, Signature};
 use hushvault_kernel::events::{Page, Question, SignedQuestion};
+use hushvault_kernel::governance::{PublicKey, Signature};
 use hushvault_protocol::{FleetId, secret_bytes};
 
 secret_bytes! {

@@ -12,7 +12,7 @@ use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
-use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::governance::{Charter, SeatHolder};
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::{

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_client::pepper::{Pepper, PepperCheck, PepperSecret, check};
 use hushvault_client::{Password, Stretched, Stretching};
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::segments::{Name, PAGE};
 use hushvault_lab::local::LocalBox;

@@ -1,7 +1,7 @@
 //! Someone who breaks chips open, and has copies of the disks. Each attack first succeeds, for want of a rotation.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::segments::{Name, PAGE};

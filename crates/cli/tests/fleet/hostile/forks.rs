@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hushvault_kernel::Sizes;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::segments::Name;
 
 use super::*;

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use hushvault_client::{Outcome, Password};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::token::Issuer;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::wire::{Aim, Answer, Finish, Purpose, Try};
 

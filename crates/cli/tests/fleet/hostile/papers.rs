@@ -5,7 +5,7 @@ use std::process::Output;
 
 use hushvault_chip::certificates::SigningKey;
 use hushvault_edge::signed_file::SignedFileExt;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_platform::{Fleet, Report};
 use hushvault_protocol::signed_file::SignedFile;

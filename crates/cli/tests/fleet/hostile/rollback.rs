@@ -390,7 +390,7 @@ async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_be
 #[ignore = "slow"]
 #[cfg(not(feature = "tpm"))]
 async fn a_rollback_of_one_log_gives_back_no_guess_that_another_has_held() {
-    let rig = Rig::with_charter(|it| hushvault_kernel::charter::Charter {
+    let rig = Rig::with_charter(|it| hushvault_kernel::governance::Charter {
         block_facts: 16,
         ..it
     })

@@ -537,7 +537,7 @@ async fn a_box_that_was_built_with_lab_neither_founds_a_production_fleet_nor_run
 #[ignore = "slow"]
 #[should_panic(expected = "known issue")]
 async fn a_box_that_was_built_with_lab_serves_no_real_fleet_of_an_earlier_release() {
-    let rig = Rig::on_files_with(|it| hushvault_kernel::charter::Charter {
+    let rig = Rig::on_files_with(|it| hushvault_kernel::governance::Charter {
         format: 5,
         stretching: Stretching::STANDARD,
         production: false,

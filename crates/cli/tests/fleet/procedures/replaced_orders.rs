@@ -1,7 +1,7 @@
 //! What the tools say of orders that wait, are cancelled, or come late.
 
 use hushvault_kernel::amendment::Provision;
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_kernel::seating::Target;
 use hushvault_lab::ceremony::{OrderFile, Paper, sign};
 use hushvault_ops::operate::{Operator, Restart};
@@ -157,7 +157,7 @@ fn an_order_of_the_first_release_that_boxes_would_take_is_not_said_to_be_refused
     let Paper::Amendment(signed) = &mut file.paper else {
         panic!("it is an amendment")
     };
-    let chip = hushvault_kernel::charter::PublicKey([7; 32]);
+    let chip = hushvault_kernel::governance::PublicKey([7; 32]);
     signed.order.change = Provision::NewChip { seat: 2, chip };
     assert_eq!(file.review().unwrap().warnings, [""; 0]);
 }

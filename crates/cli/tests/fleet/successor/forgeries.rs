@@ -5,7 +5,7 @@ use hushvault_client::pepper::Checks;
 use hushvault_client::{Spelling, Stretching};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::password::NewRecordExt;
-use hushvault_kernel::charter::budget::Budget;
+use hushvault_kernel::governance::budget::Budget;
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::fleet::RootKey;

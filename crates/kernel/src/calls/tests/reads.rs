@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::fixtures::MemoryDisk;
-use crate::keys::TryId;
+use crate::governance::keys::TryId;
 use crate::ledger::command::{Enrollment, Tally};
 use crate::ledger::tallies::WrongTry;
 

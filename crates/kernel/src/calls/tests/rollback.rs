@@ -16,10 +16,10 @@ use ed25519_dalek::{Signer, SigningKey};
 use super::*;
 use crate::base::hardware::{Chip, Disk, Marks, Position, SealingKey};
 use crate::base::{LOGS, PublicKey, Signature};
-use crate::charter::Charter;
-use crate::charter::order::{Order, Reopening, Signed};
 use crate::fixtures::MemoryDisk;
-use crate::keys::{Membership, Seed};
+use crate::governance::Charter;
+use crate::governance::keys::{Membership, Seed};
+use crate::governance::order::{Order, Reopening, Signed};
 use crate::policy::{self, Effect, Engine, Policy};
 use crate::{Event, Journal, Ledger, Start, StoreWorker, Tuning, Vault};
 

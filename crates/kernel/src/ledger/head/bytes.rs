@@ -17,7 +17,7 @@ use tinyvec::TinyVec;
 
 use super::{AccountHash, Head, Past, Stamp, Tallied, TryId};
 use crate::ledger::rule::PARDONS;
-use crate::segments::{Heads, Record};
+use crate::store::segments::{Heads, Record};
 
 const TALLIES: u8 = 0x0f;
 const HAS_RECORD: u8 = 0x10;

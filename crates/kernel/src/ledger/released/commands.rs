@@ -6,8 +6,8 @@ use serde::Deserialize;
 use super::files::CLOSED;
 use super::replay::Replayed;
 use crate::base::hardware::Position;
-use crate::charter::amendment::CharterCommand;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::amendment::CharterCommand;
+use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::{
     Attempt, Change, Command, Deletion, Enrollment, Fence, Milestone, Refund, Rewrite, Tally,
 };

@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::base::{LOGS, encode};
-use crate::keys::{AccountHash, Keys, TAG, TryId};
+use crate::governance::keys::{AccountHash, Keys, TAG, TryId};
 use crate::ledger::charter_commands::Enacted;
 use crate::ledger::dates::Date;
 use crate::ledger::record::{Record, Sealed};

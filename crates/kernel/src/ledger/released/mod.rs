@@ -1,4 +1,4 @@
-//! Reads the ledgers and records of release 0.1.0, and writes them as segments. `conversion.rs` has the steps.
+//! Reads the ledgers and records of release 0.1.0, and writes them as segments. `migrate/mod.rs` has the steps.
 //!
 //! That release kept one list of facts for each log, and each record in a slot of a flat file. Both are in the order of
 //! time, and segments are in the order of accounts. So this is an external sort, through a [`spill`].

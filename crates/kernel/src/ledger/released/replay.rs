@@ -9,9 +9,9 @@ use hushvault_protocol::Version;
 use super::files::{CLOSED, OldFact, OldTip, blocks, record_file};
 use super::spill::{Item, Spill};
 use crate::base::hardware::{Disk, Position};
-use crate::charter::amendment::CharterCommand;
-use crate::charter::budget::Budget;
-use crate::keys::{AccountHash, Keys};
+use crate::governance::amendment::CharterCommand;
+use crate::governance::budget::Budget;
+use crate::governance::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::head::{Fact, Head};
 use crate::ledger::history::Tip;
@@ -21,8 +21,8 @@ use crate::ledger::stamps::Stamp;
 use crate::ledger::takeover::FINISHED;
 use crate::ledger::tallies::Tallied;
 use crate::ledger::versions::Past;
-use crate::segments::Row;
 use crate::store::Sizes;
+use crate::store::segments::Row;
 
 /// A box that has stopped so many blocks before another can still catch up by that one's chain. At peak that is a minute.
 const RECENT_BLOCKS: usize = 64;

@@ -9,15 +9,15 @@ use super::spill::{Item, Spill};
 use crate::base::LOGS;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::{MAX_CONVERTED_LANE_ROWS, MAX_KEPT_ROWS};
-use crate::keys::{AccountHash, Keys};
+use crate::governance::keys::{AccountHash, Keys};
 use crate::ledger::Unfinished;
 use crate::ledger::head::{Fact, Head};
 use crate::ledger::history::Tip;
 use crate::ledger::lanes::LaneHead;
-use crate::ledger::origin::Origin;
 use crate::ledger::rulings::NoRecord;
+use crate::ledger::saving::origin::Origin;
 use crate::ledger::stamps::Stamp;
-use crate::segments::{Key, Partition, Plain, Record, Row, RowBuf};
+use crate::store::segments::{Key, Partition, Plain, Record, Row, RowBuf};
 
 #[derive(Default)]
 pub(crate) struct Sorted {
@@ -138,7 +138,7 @@ impl Sorted {
     }
 }
 
-/// Otherwise the lane may forget the row: see `requests/forgetting.rs`. Every lane that these tallies name is shut.
+/// Otherwise the lane may forget the row: see `calls/requests/forgetting.rs`. Every lane that these tallies name is shut.
 fn needs(head: &Head, lane: &LaneHead) -> bool {
     match head.in_force() {
         Err(NoRecord::Locked) => false,

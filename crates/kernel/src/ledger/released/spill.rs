@@ -10,10 +10,10 @@ use zeroize::Zeroizing;
 
 use crate::base::LOGS;
 use crate::base::hardware::Disk;
-use crate::keys::{AccountHash, Sealer, TAG, TryId};
+use crate::governance::keys::{AccountHash, Sealer, TAG, TryId};
 use crate::ledger::head::Fact;
 use crate::ledger::record::Sealed;
-use crate::segments::{Key, Partition};
+use crate::store::segments::{Key, Partition};
 
 /// A spill's name is this and then its log.
 pub(crate) const SPILL: &str = "converting-";

@@ -11,7 +11,7 @@ use subtle::ConstantTimeEq;
 
 use super::Pardon;
 use crate::base::NeedsWitness;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
 
 secret_bytes! {

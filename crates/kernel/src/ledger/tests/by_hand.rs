@@ -4,9 +4,9 @@ use hushvault_protocol::Version;
 
 use crate::base::LOGS;
 use crate::base::hardware::{Position, first_term};
-use crate::charter::amendment::Amendment;
 use crate::fixtures::MemoryDisk;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::amendment::Amendment;
+use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Command;
 use crate::ledger::head::{Head, HeadRules};
 use crate::ledger::rulings::{Known, NoRecord, Ruling};

@@ -103,7 +103,7 @@ fn a_box_that_has_learnt_entries_from_blocks_of_format_5_admits_that_it_lacks_th
     let mut disk = crate::fixtures::MemoryDisk::default();
     for block in ahead.logs[home].take_unwritten() {
         block.write(&mut disk, &copy.keys).unwrap();
-        let opened = crate::ledger::chain::Block::open(&disk, &copy.keys, block.name);
+        let opened = crate::ledger::saving::chain::Block::open(&disk, &copy.keys, block.name);
         copy.logs[home].absorb(opened.unwrap());
     }
     let loaded = copy.home().tip.through;

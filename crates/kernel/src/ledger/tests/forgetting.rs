@@ -1,10 +1,10 @@
-//! What a lane does once it has forgotten. `requests/tests/orphans.rs` has what earns that.
+//! What a lane does once it has forgotten. `calls/requests/tests/orphans.rs` has what earns that.
 
 use super::*;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{CHARGES_PER_GENERATION, MAX_LANE_ROWS};
-use crate::charter::amendment::CharterCommand;
-use crate::charter::epochs::Rotation;
+use crate::governance::amendment::CharterCommand;
+use crate::governance::epochs::Rotation;
 use crate::ledger::Committed;
 use crate::ledger::command::Forget;
 use crate::ledger::lanes::{LaneChange, Lanes};

@@ -10,7 +10,7 @@ use crate::ledger::head::{Head, HeadRules};
 use crate::ledger::last_tallies::{GENERATION, LastTallies, TallyPositions};
 use crate::ledger::rulings::Known;
 use crate::ledger::stamps::{CarriedHeads, Stamp};
-use crate::segments::Heads;
+use crate::store::segments::Heads;
 
 impl Ledgers {
     fn head(&self) -> Head {

@@ -4,15 +4,15 @@ use super::*;
 use crate::base::encode;
 use crate::base::hardware::{Disk, Position, first_term};
 use crate::fixtures::MemoryDisk;
-use crate::keys::TAG;
-use crate::ledger::chain::{Block, Opened};
+use crate::governance::keys::TAG;
 use crate::ledger::head::HeadRules;
 use crate::ledger::history::Tip;
-use crate::ledger::origin::Origin;
 use crate::ledger::released::Outline;
-use crate::segments::{self, Key, Row};
-use crate::storage::{Files, Storage};
+use crate::ledger::saving::chain::{Block, Opened};
+use crate::ledger::saving::origin::Origin;
+use crate::ledger::saving::storage::{Files, Storage};
 use crate::store::Cut;
+use crate::store::segments::{self, Key, Row};
 
 impl Ledgers {
     /// The first block of that peer, which stopped one entry later than this box.
@@ -175,7 +175,7 @@ fn converted(own: &Ledgers, [first, last]: [Position; 2], is_exact: bool, at: Po
         encode(&(OPENED, first, Position::GENESIS)),
         encode(&(OPENED, Position { index, ..at }, last)),
     ];
-    let inexact = crate::charter::amendment::CharterCommand::ReopenedInexactly(at.era());
+    let inexact = crate::governance::amendment::CharterCommand::ReopenedInexactly(at.era());
     facts.extend((!is_exact).then(|| encode(&(ENACTED, index, inexact))));
     let head = encode(&(at, [Position::GENESIS; LOGS], facts.len()));
     let (mut sealed, mut nonce) = ([head, facts.concat(), vec![0; TAG]].concat(), [0; 12]);

@@ -19,9 +19,9 @@ use super::rule::{NoPardon, Pardon};
 use super::rulings::{NoRecord, Ruling};
 use super::tallies::WrongTry;
 use crate::base::LOGS;
-use crate::charter::budget::Budget;
 use crate::fixtures::context;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::governance::budget::Budget;
+use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::{Attempt, Command, Deletion, Enrollment, Fence, Milestone, Tally};
 
 /// The try with the right password. Every other number is a wrong one.

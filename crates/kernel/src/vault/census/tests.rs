@@ -3,17 +3,17 @@ use std::sync::Arc;
 
 use super::*;
 use crate::base::hardware::Position;
-use crate::charter::order::Incarnation;
-use crate::context::Situation;
-use crate::context::host::{Candidacy, Effect, Lead, Pace, Repairs};
-use crate::disk::store::StoreWorker;
+use crate::consensus::context::Situation;
+use crate::consensus::context::host::{Candidacy, Effect, Lead, Pace, Repairs};
+use crate::consensus::frames::Parcel;
 use crate::fixtures::{MemoryDisk, context};
-use crate::frames::Parcel;
-use crate::keys::{AccountHash, Keys, Membership, Seed};
+use crate::governance::keys::{AccountHash, Keys, Membership, Seed};
+use crate::governance::order::Incarnation;
 use crate::ledger::Ledger;
-use crate::ledger::origin::Origin;
-use crate::segments::{Key, PAGE, Partition, Record, Row};
-use crate::storage::Files;
+use crate::ledger::saving::origin::Origin;
+use crate::ledger::saving::storage::Files;
+use crate::ledger::saving::worker::StoreWorker;
+use crate::store::segments::{Key, PAGE, Partition, Record, Row};
 use crate::vault::tests::start;
 
 /// It says that these peers can fill no gap.

@@ -1,11 +1,11 @@
 //! One box's part in a reopening. The test speaks for its two peers and its journal.
 
 use super::*;
-use crate::charter::ballot::Warrant;
-use crate::charter::order::{Order, OrderError, SignedOrder};
-use crate::charter::permit::Permit;
+use crate::consensus::frames::{Stance, Support};
 use crate::fixtures::order;
-use crate::frames::{Stance, Support};
+use crate::governance::ballot::Warrant;
+use crate::governance::order::{Order, OrderError, SignedOrder};
+use crate::governance::permit::Permit;
 use crate::vault::canvass::{Canvass, draft};
 
 const OLDER: Position = Position { index: 5, ..NAMED };
@@ -257,7 +257,7 @@ fn a_box_of_a_rival_opening_does_not_keep_the_others_from_a_ballot() {
 /// See `journal/bugs/abandoned-boxes-pass-for-ready.md`.
 #[test]
 fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_majority() {
-    use crate::frames::{Kind, RaftFrame};
+    use crate::consensus::frames::{Kind, RaftFrame};
     let mut vault = Scene::new(NAMED).vault;
     for (opening, backed, after_s, halts) in [
         (1, true, 0, false),
@@ -287,7 +287,7 @@ fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_m
 /// See `journal/bugs/abandoned-marks-never-fall.md`.
 #[test]
 fn a_box_follows_no_leader_whose_opening_is_below_its_marks_and_asks_for_a_new_chip() {
-    use crate::frames::{Kind, RaftFrame};
+    use crate::consensus::frames::{Kind, RaftFrame};
     let abandoned = [Position {
         term: 1 << 32 | 1 << 30,
         index: 20,
@@ -375,7 +375,7 @@ fn a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_o
 
 #[test]
 fn release_0_2_0_reads_all_of_an_order_and_so_checks_the_same_signatures() {
-    use crate::charter::order::{EraProof, Reopening, Roster};
+    use crate::governance::order::{EraProof, Reopening, Roster};
     type Terms = (hushvault_protocol::FleetId, u32, EraProof, [Position; LOGS]);
     type Released = (
         Terms,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use hushvault_kernel::amendment::{Amendment, Provision};
-use hushvault_kernel::charter::Charter;
+use hushvault_kernel::governance::Charter;
 use hushvault_lab::local::wait_until_ready;
 use hushvault_ops::ceremony::KeyKind;
 use rustix::process::{Signal, kill_process};

@@ -1,7 +1,7 @@
 //! The same box has spent its budgets, and its host keeps the refused calls until the custodians have raised them.
 
 use super::*;
-use crate::charter::amendment::{Amendment, Provision};
+use crate::governance::amendment::{Amendment, Provision};
 
 impl OneBox {
     pub(super) fn order(&mut self, change: Provision) {

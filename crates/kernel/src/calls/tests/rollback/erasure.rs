@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::base::tuning::RENEWAL_TIME;
-use crate::frames::Batch;
-use crate::segments::{Name, PAGE};
+use crate::consensus::frames::Batch;
+use crate::store::segments::{Name, PAGE};
 
 impl OneBox {
     fn records_in_the_journal(&self) -> usize {

@@ -2,12 +2,12 @@
 
 use super::*;
 use crate::base::encode;
-use crate::charter::amendment::{Amendment, CharterCommand, Provision};
-use crate::charter::budget::Budget;
-use crate::charter::formats::{FORMATS, LaterFormat};
-use crate::charter::order::OrderError;
-use crate::frames::{Batch, Frame, LogFrame};
-use crate::keys::AccountHash;
+use crate::consensus::frames::{Batch, Frame, LogFrame};
+use crate::governance::amendment::{Amendment, CharterCommand, Provision};
+use crate::governance::budget::Budget;
+use crate::governance::formats::{FORMATS, LaterFormat};
+use crate::governance::keys::AccountHash;
+use crate::governance::order::OrderError;
 use crate::ledger::command::{Command, Deletion};
 
 const NEXT: u16 = FORMATS.newest + 1;

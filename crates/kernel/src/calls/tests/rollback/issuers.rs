@@ -1,8 +1,8 @@
 //! The same box retires its issuer, and its host tries to go on using that issuer's tokens.
 
 use super::*;
-use crate::charter::amendment::Provision;
-use crate::charter::budget::Budget;
+use crate::governance::amendment::Provision;
+use crate::governance::budget::Budget;
 
 impl OneBox {
     /// Orders another issuer, with or without the founding one.

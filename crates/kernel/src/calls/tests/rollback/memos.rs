@@ -3,7 +3,7 @@
 use hushvault_protocol::wire::Link;
 
 use super::*;
-use crate::charter::budget::Budget;
+use crate::governance::budget::Budget;
 
 const STORED: [u8; 32] = [3; _];
 const TYPO: u8 = 2;

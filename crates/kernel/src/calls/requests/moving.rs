@@ -1,0 +1,256 @@
+//! A step of a move between fleets, if it is due, and then the account's whereabouts. It begins with a barrier at home.
+
+use hushvault_protocol::moving::{Destination, Whereabouts};
+use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::token::{Denial, Fingerprint};
+use hushvault_protocol::wire::{Answer, Hint, Objection};
+use hushvault_protocol::{EnrollmentId, Version};
+
+use super::tallying::least_needed_first;
+use super::{Decision, Next, Scene};
+use crate::base::tuning::MOVE_RETRIES_S;
+use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::keys::{Lineage, TryId};
+use crate::ledger::command::Command;
+use crate::ledger::head::Head;
+use crate::ledger::moves::{Move, Step, Transit};
+use crate::ledger::record::{Record, Sealed};
+use crate::ledger::rulings::NoRecord;
+
+#[derive(Clone, Default)]
+pub struct Moving {
+    pub(crate) asked: Asked,
+    /// These three are its token's.
+    pub(crate) may_evict: bool,
+    pub(crate) may_lock: bool,
+    pub(crate) leaves_with_no_scope: bool,
+    /// What earns a record's leaving.
+    pub(crate) secret: Option<ResetSecret>,
+    /// The predecessor that the caller's file names, unless that is this fleet.
+    pub(crate) from: Option<Lineage>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) enum Asked {
+    #[default]
+    Whereabouts,
+    Notice,
+    Step(Step),
+    /// Whatever follows from a notice of this version, or of a lock. Its signature is checked, or its token may delete.
+    Heed(Option<Version>),
+}
+
+/// The ticket that a copy was parked with: its expiry, and its token. The record keeps that as its enrollment's id.
+///
+/// Two copies for one voucher can differ in their password, if the old fleet was rolled back. To compare them would test
+/// a password at no guess. So a later move's copy replaces an earlier one's, if it has the same pepper.
+#[derive(Default, PartialEq, PartialOrd)]
+pub(crate) struct Mover(u64, [u8; 6]);
+
+impl Mover {
+    pub fn id(expiry: u64, token: Fingerprint) -> EnrollmentId {
+        let mut id = (u128::from(expiry) << 48).to_be_bytes();
+        id[10..].copy_from_slice(&token.0);
+        EnrollmentId(id)
+    }
+
+    /// Release 0.2.0 kept a hash there, which is far too large for a time.
+    fn of(record: &Record) -> Self {
+        let id = record.enrollment_id.0;
+        match u128::from_be_bytes(id) >> 48 {
+            expiry if expiry < 1 << 40 => {
+                Self(expiry as u64, std::array::from_fn(|at| id[10 + at]))
+            }
+            _ => Self::default(),
+        }
+    }
+
+    fn follows(&self, other: &Self) -> bool {
+        self > other && (self.1 != other.1 || self.0 - other.0 > MOVE_RETRIES_S)
+    }
+}
+
+impl Moving {
+    pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
+        let format = scene.home().in_force().format;
+        // No box can check where to. Only the account service knows whether this fleet has a successor at all.
+        // Release 0.2.0 lets such a token leave, and an upgrade must stop no move that is under way.
+        if self.leaves_with_no_scope && format >= AFTER_0_2_0 {
+            return Answer::Denied(Denial::OutOfScope).into();
+        }
+        let can_discard = format >= AFTER_0_2_0;
+        let named = (scene.home().inheritance())
+            .map(|it| (scene.cx.keys.lineage(scene.account, &it.from), it.is_gone));
+        // A fleet of 0.2.0 or of the lab may have a move under way that no order has named.
+        let is_strict = scene.home().in_force().charter.production && can_discard;
+        if (named.is_some() || is_strict)
+            && let Some(objection) = self.leaves_out(named.map(|it| it.0), scene)
+        {
+            return Answer::Invalid(objection).into();
+        }
+        let is_trusted = named.is_some_and(|(it, is_gone)| self.from == Some(it) && !is_gone);
+        let Some(mut step) = self.step(&scene.head, can_discard, self.may_lock || is_trusted)
+        else {
+            return self.report(scene);
+        };
+        if scene.head.is_parked_against(&step) {
+            return Answer::Invalid(Objection::Parked).into();
+        }
+        let (account, mut may_evict) = (scene.account, self.may_evict || is_trusted);
+        match &mut step {
+            Step::Leave {
+                from, enrollment, ..
+            } if scene.head.in_force() == Ok(*from) => {
+                let Some(found) = scene.home().found(&scene.head, &scene.stored) else {
+                    return Next::Reply(Decision::Hint(Hint::GaveUp));
+                };
+                let (id, check) = (&found.record.enrollment_id, &found.record.body.reset_check);
+                if !self.secret.as_ref().is_some_and(|it| check.accepts(it)) {
+                    return Answer::Invalid(Objection::OtherKey).into();
+                }
+                *enrollment = Some(scene.cx.keys.enrollment(account, id));
+            }
+            Step::Park(parking, record) if scene.head.is_parked() => {
+                let Some((own, parked)) = beside_the_parked(record, scene) else {
+                    return Next::Reply(Decision::Hint(Hint::GaveUp));
+                };
+                // Anyone can claim to have a later copy. Another key's must wait until a notice has ended this one.
+                may_evict &= !can_discard || parked.body.reset_check.is(&own.body.reset_check);
+                if scene.head.transit == Some(Transit::Parked(*parking)) {
+                    let is_later = can_discard && Mover::of(&own).follows(&Mover::of(&parked));
+                    // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
+                    if own.body.pepper_check != parked.body.pepper_check || is_later && !may_evict {
+                        return Answer::Whereabouts(Whereabouts::Vacant(parking.version)).into();
+                    } else if is_later {
+                        let over = scene.head.vacant_version();
+                        step = Step::ParkAgain(*parking, record.clone(), over);
+                    }
+                }
+            }
+            // Its host could hold it back until a copy is there.
+            Step::Park(..) if can_discard => may_evict = false,
+            _ => {}
+        }
+        // A record has been parked by now, so its move cannot be called invalid.
+        let is_barred = is_strict && scene.home().ends_a_name(&step);
+        if !scene.head.is_due(&step, may_evict) {
+            self.report(scene)
+        } else if self.goes_astray(scene) || is_barred && scene.head.in_force().is_err() {
+            Answer::Invalid(Objection::Voucher).into()
+        } else if !scene.home().can_take(&scene.head, &step)
+            || scene.home().lacks_a_deletion_for(&step)
+            || is_barred
+        {
+            Answer::AllowanceSpent.into()
+        } else {
+            let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
+            scene.propose_at_home(Command::Move(Move {
+                account,
+                step,
+                may_evict,
+                order,
+            }))
+        }
+    }
+
+    /// Whether it leaves for what cannot be the successor. No box can tell that of a record, whose key names its place.
+    fn goes_astray(&self, scene: &Scene) -> bool {
+        let Asked::Step(step @ Step::Leave { to, .. }) = &self.asked else {
+            return false;
+        };
+        let successor = scene
+            .home()
+            .successor()
+            .filter(|_| scene.head.in_force().is_err());
+        step.inherits_a_lock() || successor.is_some_and(|it| Destination::new(&it, None) != *to)
+    }
+
+    /// Why the caller's file does not fit the predecessor that the custodians have named. What came or was parked before
+    /// their order is served as it was, so that no key is stranded.
+    fn leaves_out(&self, named: Option<Lineage>, scene: &Scene) -> Option<Objection> {
+        let (from, earlier) = match (&self.asked, scene.head.transit) {
+            (Asked::Step(Step::Park(it, _)), _) => (Some(it.voucher.0), None),
+            (_, Some(Transit::Parked(it))) => (self.from, Some(it.voucher.0)),
+            _ => (self.from, scene.head.origin()),
+        };
+        match from {
+            None => awaits_a_voucher(scene).then_some(Objection::Parked),
+            _ => (![named, earlier].contains(&from)).then_some(Objection::Voucher),
+        }
+    }
+
+    /// Anyone can sign as some predecessor. Unless the custodians have named it, its count or its lock comes only with a
+    /// token that could lock the name anyway.
+    fn step(&self, head: &Head, can_discard: bool, may_lock: bool) -> Option<Step> {
+        match self.asked {
+            Asked::Whereabouts | Asked::Notice => None,
+            Asked::Step(Step::Arrive { record: None, .. }) if !may_lock => None,
+            Asked::Step(ref step) => Some(step.clone()),
+            // A box of 0.2.0 knows no discard, and would take an inherited lock for a move.
+            Asked::Heed(_) if !can_discard => None,
+            Asked::Heed(below) if head.is_parked() => {
+                self.from.map(|from| Step::Discard { from, below })
+            }
+            Asked::Heed(version) => {
+                let is_free = head.transit.is_none() && head.in_force() == Err(NoRecord::NoAccount);
+                let locks = version.is_none() && is_free && may_lock;
+                locks.then_some(head.inherit_a_lock(self.from?))
+            }
+        }
+    }
+
+    fn report(&self, Scene { head, .. }: &Scene) -> Next {
+        let parks = |it| matches!(self.asked, Asked::Step(Step::Park(own, _)) if own == it);
+        let version = match head.in_force() {
+            // Until a leaving is settled, a lane may compare, or hold a try that the count lacks.
+            Err(why @ NoRecord::Unsettled(_)) => return why.into(),
+            Err(NoRecord::Locked) => None,
+            _ if head.has_inherited_a_lock() => None,
+            Ok(version) => Some(version),
+            Err(NoRecord::NoAccount) => Some(head.vacant_version()),
+        };
+        let whereabouts = match (version, head.transit) {
+            (Some(_), Some(Transit::Left(to))) => {
+                return Next::Decide(Decision::Left(to, head.guesses_left()));
+            }
+            _ if matches!(self.asked, Asked::Notice) => {
+                return Next::Decide(Decision::Stayed(version));
+            }
+            _ if self.from.is_some() && self.from == head.origin() => Whereabouts::Arrived,
+            (None, _) => return Answer::Locked.into(),
+            (_, Some(Transit::Parked(parking))) if parks(parking) => Whereabouts::Parked,
+            (_, Some(Transit::Parked(it))) if self.from == Some(it.voucher.0) => {
+                Whereabouts::Vacant(it.version)
+            }
+            (Some(version), _) if head.in_force().is_ok() => Whereabouts::Here(version),
+            (Some(version), _) => Whereabouts::Vacant(version),
+        };
+        Answer::Whereabouts(whereabouts).into()
+    }
+}
+
+/// Whether the name has no record here, and may have one or a count in a predecessor that still counts.
+pub(super) fn awaits_a_voucher(scene: &Scene) -> bool {
+    scene.head.in_force() == Err(NoRecord::NoAccount)
+        && matches!(scene.head.transit, None | Some(Transit::Parked(_)))
+        && scene.home().inheritance().is_some_and(|it| !it.is_gone)
+}
+
+/// What any other call hears of a name that has left.
+pub(super) fn gone(head: &Head) -> Answer {
+    match head.has_inherited_a_lock() {
+        true => Answer::Locked,
+        false => Answer::Invalid(Objection::Moved),
+    }
+}
+
+/// `None` if either record is not at hand. A reset check says nothing of a password.
+pub(super) fn holds_the_parked_key(record: &Sealed, scene: &Scene) -> Option<bool> {
+    let (own, parked) = beside_the_parked(record, scene)?;
+    Some(parked.body.reset_check.is(&own.body.reset_check))
+}
+
+fn beside_the_parked(record: &Sealed, scene: &Scene) -> Option<(Record, Record)> {
+    let parked = (scene.home().record(&scene.stored)).filter(|_| scene.head.is_parked())?;
+    Some((record.open_proposed(&scene.cx.keys, scene.account)?, parked))
+}

@@ -1,0 +1,548 @@
+//! The two halves of a move between fleets, each on a box of its own.
+
+use hushvault_protocol::fleet::RootKey;
+use hushvault_protocol::moving::{Destination, Predecessor, Whereabouts};
+use hushvault_protocol::pepper::PepperCheck;
+use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::token::Fingerprint;
+use hushvault_protocol::{FleetId, GUESSES};
+
+use super::*;
+use crate::base::hardware::Position;
+use crate::calls::requests::{Asked, Mover, Moving};
+use crate::governance::Charter;
+use crate::governance::amendment::{Amendment, CharterCommand, Inheritance, Provision};
+use crate::governance::budget::Budget;
+use crate::governance::keys::Lineage;
+use crate::governance::order::Signed;
+use crate::ledger::feed::Kind;
+use crate::ledger::moves::{Move, Parking, Step};
+use crate::ledger::rulings::NoRecord;
+
+const TO: Destination = Destination([7; _]);
+const FROM: Lineage = Lineage([8; _]);
+
+fn taking(step: Step) -> Operation {
+    Operation::Move(Moving {
+        asked: Asked::Step(step),
+        may_lock: true,
+        ..Moving::default()
+    })
+}
+
+impl Bench {
+    fn parking(&self, to: Destination) -> Step {
+        let Operation::Enroll(Enrollment { record, .. }) = self.enrolling() else {
+            unreachable!()
+        };
+        let (voucher, version) = ((FROM, to), 1);
+        Step::Park(Parking { voucher, version }, record)
+    }
+}
+
+fn arriving(record: Option<Destination>, from: Lineage) -> Operation {
+    taking(Step::Arrive {
+        record,
+        from,
+        guesses_left: GUESSES,
+    })
+}
+
+fn scoped(mut write: Operation, may_evict: bool) -> Operation {
+    match &mut write {
+        Operation::Enroll(it) => it.may_evict = may_evict,
+        Operation::Move(it) => it.may_evict = may_evict,
+        _ => unreachable!(),
+    }
+    write
+}
+
+/// For a write on a name whose record is parked: its answer, whether that record still arrives, and the first event.
+fn intrude(write: Operation, may_evict: bool) -> (Decision, (bool, Option<Kind>)) {
+    let mut bench = Bench::empty();
+    bench.serve(taking(bench.parking(TO)));
+    bench.shed();
+    let heard = bench.serve(scoped(write, may_evict));
+    bench.serve(arriving(Some(TO), FROM));
+    let feed = bench.logs[HOME].ledger.events_after(Position::GENESIS);
+    let first = feed.events.first().map(|(_, events)| events[0].kind);
+    (heard, (bench.head().in_force() == Ok(1), first))
+}
+
+#[test]
+fn only_a_token_that_could_lock_the_account_evicts_a_parked_record_and_the_feed_shows_it() {
+    let bench = Bench::empty();
+    let later_copy = taking(bench.parking(Destination([1; _])));
+    for write in [bench.enrolling(), later_copy, arriving(None, FROM)] {
+        assert_eq!(
+            intrude(write.clone(), false).1,
+            (true, Some(Kind::Enrolled))
+        );
+        assert_eq!(intrude(write, true).1, (false, Some(Kind::Erased)));
+    }
+}
+
+/// See journal/bugs/parked-copy-is-evicted.md.
+#[test]
+fn a_move_that_was_cut_off_outlasts_every_app_that_does_not_name_its_predecessor() {
+    let (bench, other) = (Bench::empty(), Lineage([9; _]));
+    let (Operation::Enroll(mut enrollment), Step::Park(mut parking, record)) =
+        (bench.enrolling(), bench.parking(Destination([1; _])))
+    else {
+        unreachable!()
+    };
+    let mut other_key = record.open_proposed(&bench.cx.keys, account()).unwrap();
+    other_key.body.reset_check = ResetSecret::new([1; _]).check();
+    *enrollment.record = other_key.seal_proposed(&bench.cx.keys, account());
+    parking.voucher.0 = other;
+    let onwards = Step::Leave {
+        to: TO,
+        from: 0,
+        enrollment: None,
+    };
+    for write in [
+        Operation::Enroll(enrollment),
+        taking(onwards),
+        taking(Step::Park(parking, record)),
+        arriving(None, other),
+    ] {
+        let (heard, left) = intrude(write, true);
+        assert_eq!(left, (true, Some(Kind::Enrolled)));
+        assert!(matches!(
+            heard,
+            Decision::Answer(Answer::Invalid(Objection::Parked))
+        ));
+    }
+}
+
+#[test]
+fn an_enrollment_of_the_parked_key_that_is_held_back_evicts_no_later_copy() {
+    let mut bench = Bench::empty();
+    let later = Destination([1; _]);
+    bench.serve(taking(bench.parking(TO)));
+    let Operation::Enroll(held_back) = scoped(bench.enrolling(), true) else {
+        unreachable!()
+    };
+    bench.serve(scoped(taking(bench.parking(later)), true));
+    bench.commit_alone(HOME, Command::Enroll(held_back));
+    assert!(bench.head().is_parked());
+}
+
+#[test]
+fn a_voucher_counts_the_tries_that_lanes_judge_until_they_are_fenced() {
+    let mut bench = Bench::enrolled();
+    bench.hold(1, 1);
+    let step = Step::Leave {
+        to: TO,
+        from: 1,
+        enrollment: Some(TryId([9; _])),
+    };
+    let (account, order) = (account(), [0, 1, 2, 3, 4]);
+    bench.commit_alone(
+        HOME,
+        Command::Move(Move {
+            account,
+            step,
+            may_evict: false,
+            order,
+        }),
+    );
+    bench.hold(2, 2);
+    let heard = bench.serve(Operation::Move(Moving::default()));
+    assert!(matches!(heard, Decision::Left(TO, 8)));
+}
+
+#[test]
+fn a_record_that_arrives_gets_exactly_the_guesses_of_its_voucher() {
+    for guesses_left in 1..=GUESSES {
+        let mut bench = Bench::empty();
+        bench.serve(taking(bench.parking(TO)));
+        bench.shed();
+        bench.serve(taking(Step::Arrive {
+            record: Some(TO),
+            from: FROM,
+            guesses_left,
+        }));
+        bench.shed();
+        let is_free = |lane: &usize| bench.head().pardon(*lane, |_| Default::default()).is_ok();
+        assert_eq!(
+            (0..LOGS).filter(is_free).count(),
+            LOGS.min(guesses_left.into())
+        );
+        for left in (0..guesses_left).rev() {
+            assert!(matches!(bench.serve(trying(RIGHT)), Decision::Right { .. }));
+            let heard = bench.serve(trying(left));
+            assert!(
+                matches!(heard, Decision::Answer(Answer::Wrong { guesses_left }) if guesses_left == left)
+            );
+        }
+        assert!(matches!(
+            bench.serve(trying(RIGHT)),
+            Decision::Answer(Answer::Locked)
+        ));
+    }
+}
+
+#[test]
+fn a_count_that_arrives_alone_is_charged_to_the_allowance_once() {
+    let mut bench = Bench::empty();
+    for _ in 0..2 {
+        bench.serve(taking(Step::Arrive {
+            record: None,
+            from: FROM,
+            guesses_left: 3,
+        }));
+    }
+    let spent = bench.logs[HOME].ledger.standing.totals.spent;
+    assert_eq!(
+        [Budget::Allowance, Budget::Writes].map(|it| spent[it as usize]),
+        [7, 1]
+    );
+    assert_eq!(bench.head().guesses_left(), 3);
+}
+
+fn asking(asked: Asked, from: Lineage, may_lock: bool) -> Operation {
+    Operation::Move(Moving {
+        asked,
+        from: Some(from),
+        may_lock,
+        ..Moving::default()
+    })
+}
+
+impl Bench {
+    fn has_arrived_from(&mut self, from: Lineage) -> bool {
+        let heard = self.serve(asking(Asked::Whereabouts, from, false));
+        matches!(
+            heard,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Arrived))
+        )
+    }
+
+    pub(super) fn amend(&mut self, change: Provision, edit: impl FnOnce(&mut Charter)) {
+        let home = &mut self.logs[HOME].ledger;
+        let order = Amendment {
+            fleet: home.in_force().fleet,
+            serial: 1,
+            nonce: 0,
+            change,
+        };
+        let (mut charter, signatures) = (home.in_force().charter.clone(), Vec::new());
+        edit(&mut charter);
+        home.forge(charter, CharterCommand::Amend(Signed { order, signatures }));
+    }
+
+    fn deletions(&self) -> u64 {
+        self.logs[HOME].ledger.standing.totals.spent[Budget::Deletions as usize]
+    }
+
+    fn feed(&self) -> Vec<(Kind, u8)> {
+        let feed = self.logs[HOME].ledger.events_after(Position::GENESIS);
+        let events = feed.events.iter().flat_map(|(_, events)| events.iter());
+        events.map(|it| (it.kind, it.guesses_left)).collect()
+    }
+
+    fn parking_another_key(&self) -> Operation {
+        let Step::Park(mut parking, record) = self.parking(Destination([1; _])) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&self.cx.keys, account()).unwrap();
+        (parking.version, record.body.reset_check) =
+            (Version::MAX, ResetSecret::new([1; _]).check());
+        let record = record.seal_proposed(&self.cx.keys, account()).into();
+        scoped(taking(Step::Park(parking, record)), true)
+    }
+}
+
+/// See journal/bugs/sign-in-parks-over-a-copy.md.
+#[test]
+fn no_token_parks_another_key_over_a_copy_even_if_its_host_holds_the_command_back() {
+    for is_held_back in [false, true] {
+        let mut bench = Bench::empty();
+        let owners = Command::Move(Move {
+            account: account(),
+            step: bench.parking(TO),
+            may_evict: false,
+            order: [0, 1, 2, 3, 4],
+        });
+        let mut held_back = Vec::new();
+        if is_held_back {
+            let mut host = Bench::empty();
+            host.request(host.parking_another_key());
+            host.commit(HOME);
+            host.cx.situation.now += host.cx.tuning.batch;
+            let proposer = &mut host.logs[HOME].proposer;
+            proposer.close_if_due(&mut host.cx);
+            for bytes in proposer.unsent(&host.cx, 1) {
+                held_back.extend(postcard::from_bytes::<Batch>(&bytes).unwrap().commands);
+            }
+            assert!(matches!(held_back[..], [Command::Move(_)]));
+        }
+        bench.commit_alone(HOME, owners);
+        match held_back.pop() {
+            Some(command) => bench.commit_alone(HOME, command),
+            None => drop(bench.serve(bench.parking_another_key())),
+        }
+        bench.serve(arriving(Some(TO), FROM));
+        assert_eq!(bench.head().in_force(), Ok(1));
+    }
+}
+
+/// See journal/bugs/stale-copy-arrives.md.
+#[test]
+fn a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay() {
+    let mut bench = Bench::empty();
+    let parks = [
+        (100, 1, 0),
+        (130, 1, 0),
+        (101, 2, 1),
+        (100, 1, 1),
+        (101, 2, 1),
+        (132, 2, 2),
+    ];
+    for (expiry, token, replaced) in parks {
+        let Step::Park(parking, record) = bench.parking(TO) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
+        let token = Fingerprint([token; _]);
+        record.enrollment_id = Mover::id(expiry, token);
+        let record = Box::new(record.seal_proposed(&bench.cx.keys, account()));
+        let heard = bench.serve(scoped(taking(Step::Park(parking, record.clone())), true));
+        assert!(matches!(
+            heard,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Parked))
+        ));
+        if replaced > 0 {
+            let held_back = Move {
+                account: account(),
+                step: Step::ParkAgain(parking, record, 0),
+                may_evict: true,
+                order: [0, 1, 2, 3, 4],
+            };
+            bench.commit_alone(HOME, Command::Move(held_back));
+        }
+        assert_eq!(bench.deletions(), replaced);
+    }
+    bench.serve(arriving(Some(TO), FROM));
+    assert!(bench.head().in_force().is_ok());
+}
+
+#[test]
+fn a_park_under_another_pepper_neither_replaces_a_copy_nor_hears_that_it_is_parked() {
+    for format in [5, 6] {
+        let mut bench = Bench::empty();
+        bench.amend(Provision::Format { format }, |_| ());
+        bench.serve(taking(bench.parking(TO)));
+        bench.shed();
+        let Step::Park(parking, record) = bench.parking(TO) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
+        record.enrollment_id = Mover::id(1 << 39, Fingerprint([1; _]));
+        record.body.pepper_check = Some(PepperCheck([9; _]));
+        let record = Box::new(record.seal_proposed(&bench.cx.keys, account()));
+        let heard = bench.serve(scoped(taking(Step::Park(parking, record)), true));
+        assert!(matches!(
+            heard,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Vacant(1)))
+        ));
+        bench.serve(arriving(Some(TO), FROM));
+        assert_eq!(bench.head().in_force(), Ok(1));
+    }
+}
+
+/// See journal/bugs/refused-move-leaves-a-copy.md.
+#[test]
+fn a_copy_is_discarded_only_once_its_own_predecessor_is_past_it() {
+    for (from, version, stays) in [
+        (FROM, Some(1), true),
+        (Lineage([9; _]), Some(2), true),
+        (Lineage([9; _]), None, true),
+        (FROM, Some(2), false),
+        (FROM, None, false),
+    ] {
+        let mut bench = Bench::empty();
+        bench.serve(taking(bench.parking(TO)));
+        bench.shed();
+        bench.serve(asking(Asked::Heed(version), from, stays));
+        assert_eq!(bench.head().is_parked(), stays);
+        assert!(!bench.head().has_left());
+    }
+}
+
+/// See journal/bugs/lock-stays-behind.md.
+#[test]
+fn a_predecessors_lock_takes_a_free_name_or_a_copy_and_never_a_record() {
+    let locking = || asking(Asked::Heed(None), FROM, true);
+    let mut bench = Bench::empty();
+    bench.serve(taking(bench.parking(TO)));
+    bench.serve(locking());
+    bench.shed();
+    let reads = [Read::Status, Read::Locate, Read::Fate(TryId([1; _]))].map(Operation::Read);
+    for call in reads
+        .into_iter()
+        .chain([bench.enrolling(), Operation::Delete])
+    {
+        assert!(matches!(
+            bench.serve(call),
+            Decision::Answer(Answer::Locked)
+        ));
+    }
+    assert!(bench.has_arrived_from(FROM) && !bench.has_arrived_from(Lineage([9; _])));
+    let onwards = bench.serve(asking(Asked::Notice, FROM, false));
+    assert!(matches!(onwards, Decision::Stayed(None)));
+    assert_eq!(bench.feed(), [(Kind::Erased, 10), (Kind::Locked, 0)]);
+
+    let mut bench = Bench::enrolled();
+    bench.serve(locking());
+    assert_eq!(bench.head().in_force(), Ok(1));
+}
+
+/// See journal/bugs/moved-and-locked.md.
+#[test]
+fn a_name_that_is_locked_after_it_arrived_says_so_for_good() {
+    let mut bench = Bench::empty();
+    bench.serve(arriving(None, FROM));
+    for call in [Operation::Delete, Operation::Read(Read::Status)] {
+        assert!(matches!(
+            bench.serve(call),
+            Decision::Answer(Answer::Locked)
+        ));
+    }
+    assert_eq!(bench.head().in_force(), Err(NoRecord::Locked));
+    assert!(bench.has_arrived_from(FROM) && bench.head().closure().is_none());
+}
+
+/// See journal/bugs/self-signed-voucher.md.
+#[test]
+fn a_strangers_voucher_needs_a_token_that_could_lock_the_name_and_shows_in_the_feed() {
+    let count = Asked::Step(Step::Arrive {
+        record: None,
+        from: FROM,
+        guesses_left: 1,
+    });
+    for (asked, event) in [
+        (count, (Kind::Wrong, 1)),
+        (Asked::Heed(None), (Kind::Locked, 0)),
+    ] {
+        let mut bench = Bench::empty();
+        bench.serve(asking(asked.clone(), FROM, false));
+        assert_eq!(
+            (bench.head().transit, bench.head().guesses_left()),
+            (None, 10)
+        );
+        bench.serve(asking(asked, FROM, true));
+        assert_eq!(bench.feed(), [event]);
+    }
+}
+
+#[test]
+fn in_format_5_a_notice_leaves_nothing_that_the_last_release_would_misread() {
+    let mut bench = Bench::empty();
+    bench.amend(Provision::Format { format: 5 }, |_| ());
+    bench.serve(asking(Asked::Heed(None), FROM, true));
+    assert_eq!(bench.head().transit, None);
+}
+
+const NO_CHANGE: Provision = Provision::TopUp { guesses: 0 };
+const NEIGHBOUR: Predecessor = Predecessor {
+    fleet: FleetId([3; _]),
+    root: RootKey([4; _]),
+};
+
+fn leaving(to: Destination) -> Step {
+    Step::Leave {
+        to,
+        from: 0,
+        enrollment: None,
+    }
+}
+
+/// See journal/bugs/inherited-lock-is-free.md and journal/bugs/token-with-no-scope.md.
+#[test]
+fn a_lock_from_a_fleet_that_nobody_named_or_a_move_to_one_costs_a_deletion() {
+    for ending in [asking(Asked::Heed(None), FROM, true), taking(leaving(TO))] {
+        let mut bench = Bench::empty();
+        for _ in 0..2 {
+            bench.serve(ending.clone());
+            assert_eq!((bench.head().has_left(), bench.deletions()), (true, 1));
+        }
+
+        let mut bench = Bench::empty();
+        bench.amend(NO_CHANGE, |it| it.deletions = 0);
+        let heard = bench.serve(ending);
+        assert!(matches!(heard, Decision::Answer(Answer::AllowanceSpent)));
+        // A host may have held the command back.
+        for step in [leaving(TO), bench.head().inherit_a_lock(FROM)] {
+            let held_back = Move {
+                account: account(),
+                step,
+                may_evict: false,
+                order: [0, 1, 2, 3, 4],
+            };
+            bench.commit_alone(HOME, Command::Move(held_back));
+        }
+        assert!(!bench.head().has_left());
+    }
+}
+
+#[test]
+fn in_format_5_a_name_leaves_at_no_deletion() {
+    let mut bench = Bench::empty();
+    bench.amend(Provision::Format { format: 5 }, |it| it.deletions = 0);
+    bench.serve(taking(leaving(TO)));
+    assert_eq!((bench.head().has_left(), bench.deletions()), (true, 0));
+}
+
+#[test]
+fn a_production_fleet_lets_a_name_leave_only_for_the_successor_that_its_custodians_named() {
+    let (mut bench, fleet) = (Bench::empty(), NEIGHBOUR.fleet);
+    let to = Destination::new(&fleet, None);
+    bench.amend(NO_CHANGE, |it| it.production = true);
+    let heard = bench.serve(taking(leaving(to)));
+    assert!(matches!(
+        heard,
+        Decision::Answer(Answer::Invalid(Objection::Voucher))
+    ));
+    bench.amend(Provision::Successor { fleet }, |_| ());
+    bench.serve(taking(leaving(TO)));
+    assert!(!bench.head().has_left());
+    assert!(matches!(
+        bench.serve(taking(leaving(to))),
+        Decision::Left(..)
+    ));
+    assert_eq!(bench.deletions(), 0);
+}
+
+#[test]
+fn a_production_fleet_takes_only_the_word_of_the_predecessor_that_its_custodians_named() {
+    let mut bench = Bench::empty();
+    let named = bench.cx.keys.lineage(account(), &NEIGHBOUR);
+    let count = Asked::Step(Step::Arrive {
+        record: None,
+        from: FROM,
+        guesses_left: 1,
+    });
+    let (from, is_gone) = (NEIGHBOUR, true);
+    for order in [
+        NO_CHANGE,
+        Provision::Predecessor(Inheritance { from, is_gone }),
+    ] {
+        bench.amend(order, |it| it.production = true);
+        for strangers in [
+            taking(bench.parking(TO)),
+            asking(count.clone(), FROM, true),
+            asking(Asked::Heed(None), FROM, true),
+            taking(bench.head().inherit_a_lock(named)),
+        ] {
+            let heard = bench.serve(strangers);
+            assert!(matches!(
+                heard,
+                Decision::Answer(Answer::Invalid(Objection::Voucher))
+            ));
+        }
+    }
+    bench.serve(asking(Asked::Heed(None), named, true));
+    assert_eq!((bench.head().has_left(), bench.deletions()), (true, 0));
+}
