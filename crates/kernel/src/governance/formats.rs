@@ -9,12 +9,16 @@ use hushvault_protocol::format::Versions;
 /// Those that this release knows.
 pub const FORMATS: Versions = Versions {
     oldest: 5,
-    newest: 6,
+    newest: 7,
 };
 
 /// The first that release 0.2.0 does not know. Until it is in force a peer may run that release, so a box must rule,
 /// send and store as that does.
 pub const AFTER_0_2_0: u16 = 6;
+
+/// The first that release 0.3.0 does not know. Until it is in force a peer may run that release, so a box must rule,
+/// send and store as that does.
+pub const AFTER_0_3_0: u16 = 7;
 
 /// That of a charter which names none. A fleet of release 0.1.0 comes to it from format 4 in one planned stop.
 pub(super) fn unstated() -> u16 {
