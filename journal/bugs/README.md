@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug that an independent review found at `565bd16`, or that was found since: how it showed, who found it if that is known, its cause, its fix, what that cost, and its test.
-A star marks one that is open, in whole or in part; [the known issues](../../README.md#known-issues) list those. [The check of the promises](../check-of-promises.md) has the runs on the mended code. [What the fixes cost](../what-the-fixes-cost.md) together was measured too.
+A star marks one that is open, in whole or in part; [the known issues](../../docs/known-issues.md) list those. [The check of the promises](../check-of-promises.md) has the runs on the mended code. [What the fixes cost](../what-the-fixes-cost.md) together was measured too.
 
 ## Lost data, forked logs and wrong answers
 
