@@ -157,7 +157,8 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_and_left_alone() {
-        assert_eq!(claim_with(marker(7).as_bytes()), (false, Some(7)));
+        let later = FORMATS.newest + 1;
+        assert_eq!(claim_with(marker(later).as_bytes()), (false, Some(later)));
     }
 
     #[test]

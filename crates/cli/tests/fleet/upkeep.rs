@@ -474,7 +474,8 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     rig.people().enroll(0..1);
     let one = &rig.boxes()[0];
     one.kill();
-    let words = "hushvault disk format 7";
+    let later = hushvault_kernel::formats::FORMATS.newest + 1;
+    let words = format!("hushvault disk format {later}");
     let marker = format!(
         "{words} {}\n",
         &blake3::hash(words.as_bytes()).to_hex()[..16]
@@ -494,7 +495,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
                 .arg(rig.folder().config(0)),
             "",
         ),
-        "in format 7",
+        &format!("in format {later}"),
     );
     assert!(contents() == before);
 
