@@ -9,6 +9,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -77,8 +78,9 @@ class Fleet:
         with self.begun("up", "--dir", self.folder, "--rtt-ms", rtt_ms, *shape) as up:
             meanwhile()
             assert up.stdout
-            line = up.stdout.readline()
-            assert line.startswith("ready"), line
+            # Chips that were copied get a warning first.
+            said = list(takewhile(lambda line: not line.startswith("ready"), up.stdout))
+            assert all(line.startswith("Warning: the chips are copies") for line in said) and up.poll() is None, said
             if rtt_ms:
                 # Whoever times a power cut must know who leads, and leaders move for some seconds.
                 wait("each site leads its log", lambda: self.each("leader") == list(range(LOGS)))

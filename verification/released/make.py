@@ -202,6 +202,13 @@ def wait_for_closing(fleet: Fleet) -> None:
     time.sleep(30)
 
 
+def lay_out(fleet: Fleet, in_format: int) -> None:
+    fleet.run("lay-out", "--dir", fleet.folder, "--cheap-stretching", *["--site=127.0.0.1"] * BOXES)
+    charter = fleet.read("charter.json")
+    charter["charter"]["order"]["format"] = in_format
+    (fleet.folder / "charter.json").write_text(json.dumps(charter))
+
+
 def make(fleet: Fleet, out: Path, successor: Path | None, closed: bool) -> Json:
     story = Story(fleet)
     with fleet.powered():
@@ -306,10 +313,13 @@ def main() -> None:
         action="store_true",
         help="wait ten minutes, until the first locked accounts are closed",
     )
+    parser.add_argument("--format", type=int, help="found the fleet in this older format, on stand-ins")
     args = parser.parse_args()
     out, chip = args.out.absolute(), "tpm" if args.tpm else "file"
     out.mkdir()
     folder = out / "test-fleet"
+    if args.format:
+        lay_out(Fleet(args.programs, folder, chip), args.format)
     accounts = make(Fleet(args.programs, folder, chip), out, args.tpm, args.closed)
     # `up` writes these anew, and they name this machine's paths.
     for pattern in ("*/*/log", "*/*/config.toml", "boxes.json", "gateways.json", "lock"):

@@ -34,7 +34,7 @@ pub struct Links;
 
 fn tags() -> Tags {
     let (seat, nonce) = (0, [9; 32]);
-    LinkKey::new([1; 32]).tags(&Challenge { seat, nonce }, link::VERSIONS.newest)
+    LinkKey::new([1; 32]).tags(&Challenge { seat, nonce })
 }
 
 const TAGGED: &[u8] = b"what the gateway sent";

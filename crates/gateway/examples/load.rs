@@ -236,7 +236,7 @@ fn answer(mut stream: TcpStream, state: State) -> Result<()> {
     let (mut buffer, mut unread, mut unsent) = (vec![0; 1 << 16], Vec::new(), Vec::new());
     stream.set_nodelay(true)?;
     // It takes any key.
-    let challenger = Challenger::new(state.seat, link::VERSIONS.newest, [0; 32]);
+    let challenger = Challenger::new(state.seat, [0; 32]);
     link::write(&ToGateway::Speaks(link::VERSIONS), &mut unsent);
     link::write(&Some(challenger.challenge), &mut unsent);
     stream.write_all(&std::mem::take(&mut unsent))?;

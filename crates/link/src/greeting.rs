@@ -1,16 +1,12 @@
 //! How a gateway and a box of different releases agree on their link.
 //!
 //! The gateway's greeting has the versions that it knows, and the box's first frame has its own. Each then takes the
-//! highest that both know. A gateway sends no call before the box has spoken, so this costs no round trip. The
-//! [`handshake`](crate::handshake) keeps anyone on the path from lowering it to 3, which has no [`tags`](crate::tags).
+//! highest that both know. A gateway sends no call before the box has spoken, so this costs no round trip.
 
 use hushvault_protocol::format::Versions;
 
 /// Those that this release knows.
-pub const VERSIONS: Versions = Versions {
-    oldest: 3,
-    newest: 4,
-};
+pub const VERSIONS: Versions = Versions::only(4);
 
 /// A gateway's first bytes.
 pub const GREETING: &[u8; 16] = &greeting(VERSIONS);

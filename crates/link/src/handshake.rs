@@ -9,7 +9,7 @@
 //! a gateway's first words, and a full port tells the two apart with no round trip and no signature check. Those words
 //! can be overheard, so only the [`Proof`] opens the link.
 //!
-//! From version 4 the challenge's nonce is a fresh X25519 key of the box's. With the gateway's key, that gives the two of
+//! The challenge's nonce is a fresh X25519 key of the box's. With the gateway's key, that gives the two of
 //! them the key for the link's [`Tags`].
 
 use std::io;
@@ -31,10 +31,8 @@ use crate::{BadFrame, GREETING, ToGateway};
 /// No frame of the handshake is longer, so this is all that a stranger can make a box hold.
 pub const MAX_FRAME: usize = 64;
 
-/// The first version with [`Tags`].
-const TAGGED: u16 = 4;
-/// Begins the nonce of a box that could have had tags, and was greeted without. The proof covers the nonce, and no
-/// gateway that knows tags signs such a one. So nobody on the path can talk two such ends out of them.
+/// A box of release 0.3.0 begins its nonce so if it is greeted with a version that has no [`Tags`]. The proof covers the
+/// nonce, and no gateway signs such a one. So nobody on the path can talk that box out of them.
 const LOWERED: &[u8; 8] = b"untagged";
 
 secret_bytes!(
@@ -64,7 +62,7 @@ pub struct Challenge {
 /// The box's side of one [`Challenge`].
 pub struct Challenger {
     pub challenge: Challenge,
-    secret: Option<Zeroizing<[u8; 32]>>,
+    secret: Zeroizing<[u8; 32]>,
 }
 
 /// Why a gateway got no link.
@@ -108,13 +106,11 @@ impl Challenge {
 }
 
 impl Challenger {
-    pub fn new(seat: u8, version: u16, random: [u8; 32]) -> Self {
-        let secret = (version >= TAGGED).then(|| Zeroizing::new(random));
-        let mut nonce = random;
-        match secret {
-            Some(_) => nonce = MontgomeryPoint::mul_base_clamped(random).0,
-            None => nonce[..LOWERED.len()].copy_from_slice(LOWERED),
-        }
+    pub fn new(seat: u8, random: [u8; 32]) -> Self {
+        let (secret, nonce) = (
+            Zeroizing::new(random),
+            MontgomeryPoint::mul_base_clamped(random).0,
+        );
         let challenge = Challenge { seat, nonce };
         Self { challenge, secret }
     }
@@ -122,11 +118,8 @@ impl Challenger {
     /// `None` unless the proof is that key's, for this challenge.
     pub fn accept(self, key: &PublicKey, proof: &Proof) -> Option<Tags> {
         self.challenge.is_met(key, proof).then_some(())?;
-        let Some(secret) = self.secret else {
-            return Some(Tags::default());
-        };
         let theirs = VerifyingKey::from_bytes(&key.0).ok()?.to_montgomery();
-        Some(self.challenge.tags(key, theirs.mul_clamped(*secret)))
+        Some(self.challenge.tags(key, theirs.mul_clamped(*self.secret)))
     }
 }
 
@@ -149,10 +142,7 @@ impl LinkKey {
         Proof(self.signer().sign(&challenge.message()).to_bytes())
     }
 
-    pub fn tags(&self, challenge: &Challenge, version: u16) -> Tags {
-        if version < TAGGED {
-            return Tags::default();
-        }
+    pub fn tags(&self, challenge: &Challenge) -> Tags {
         let shared = MontgomeryPoint(challenge.nonce).mul_clamped(self.signer().to_scalar_bytes());
         challenge.tags(&self.public_key(), shared)
     }
@@ -165,14 +155,14 @@ impl LinkKey {
         let ToGateway::Speaks(theirs) = receive(tcp).await? else {
             return Err(io::Error::other(BadFrame).into());
         };
-        let version = agree(theirs)?;
+        agree(theirs)?;
         match receive::<Option<Challenge>>(tcp).await? {
             None => Err(Failure::Unknown(self.id())),
             Some(challenge) if challenge.seat != seat => Err(Failure::OtherSeat(challenge.seat)),
             Some(challenge) if challenge.nonce.starts_with(LOWERED) => Err(Failure::Lowered),
             Some(challenge) => {
                 send(tcp, &self.prove(&challenge)).await?;
-                Ok(self.tags(&challenge, version))
+                Ok(self.tags(&challenge))
             }
         }
     }

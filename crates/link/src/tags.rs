@@ -11,10 +11,9 @@ use crate::BadFrame;
 const MAX_RECORD: usize = 8 << 10;
 const TAG: usize = 16;
 
-/// One end's key and count, for one link. The default is for a link of version 3, whose frames go bare.
-#[derive(Default)]
+/// One end's key and count, for one link.
 pub struct Tags {
-    key: Option<LessSafeKey>,
+    key: LessSafeKey,
     records: u64,
 }
 
@@ -22,19 +21,19 @@ impl Tags {
     pub(crate) fn under(key: &[u8; 32]) -> Self {
         let key = UnboundKey::new(&AES_256_GCM, key).expect("AES-256 takes 32 bytes");
         Self {
-            key: Some(LessSafeKey::new(key)),
+            key: LessSafeKey::new(key),
             records: 0,
         }
     }
 
     /// The gateway's side. Appends the frames to `wire`.
     pub fn add(&mut self, frames: &[u8], wire: &mut Vec<u8>) {
-        let Some(key) = &self.key else {
-            return wire.extend(frames);
-        };
         for record in frames.chunks(MAX_RECORD) {
-            let tag =
-                key.seal_in_place_separate_tag(next(&mut self.records), Aad::from(record), &mut []);
+            let tag = self.key.seal_in_place_separate_tag(
+                next(&mut self.records),
+                Aad::from(record),
+                &mut [],
+            );
             wire.extend((record.len() as u16).to_be_bytes());
             wire.extend(record);
             wire.extend(tag.expect("a record is short").as_ref());
@@ -43,10 +42,6 @@ impl Tags {
 
     /// The box's side. Takes each whole record off `wire`, and appends its bytes to `frames`.
     pub fn check(&mut self, wire: &mut Vec<u8>, frames: &mut Vec<u8>) -> Result<(), BadFrame> {
-        let Some(key) = &self.key else {
-            frames.append(wire);
-            return Ok(());
-        };
         let mut unread = &wire[..];
         while let Some((length, rest)) = unread.split_first_chunk() {
             let length = usize::from(u16::from_be_bytes(*length));
@@ -57,7 +52,8 @@ impl Tags {
                 break;
             };
             let (record, tag) = whole.split_last_chunk::<TAG>().ok_or(BadFrame)?;
-            key.open_in_place(next(&mut self.records), Aad::from(record), &mut { *tag })
+            self.key
+                .open_in_place(next(&mut self.records), Aad::from(record), &mut { *tag })
                 .or(Err(BadFrame))?;
             frames.extend(record);
             unread = rest;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use hushvault_kernel::Seat;
+use hushvault_kernel::formats::AFTER_0_2_0;
 use hushvault_protocol::format::Versions;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,10 @@ pub enum Mismatch {
     WeAreOld(u16, Versions),
     #[error("the fleet has switched to format {0}, and the peer knows only {1}; upgrade the peer")]
     PeerIsOld(u16, Versions),
+    #[error(
+        "the peer runs a release before 0.3.0, with which this one makes no link; stop every box, and upgrade them all"
+    )]
+    PeerIsTooOld,
 }
 
 /// For operators. Its commit and its links to gateways are the host's word.
@@ -48,6 +53,9 @@ pub struct Program {
 impl Terms {
     /// The link's version. Both ends come to the same.
     pub fn agree(self, peer: Self) -> Result<u16, Mismatch> {
+        if peer.known.formats.newest < AFTER_0_2_0 {
+            return Err(Mismatch::PeerIsTooOld);
+        }
         // A box that is behind names a format which the fleet has left, and must be able to catch up.
         if peer.format > self.known.formats.newest {
             return Err(Mismatch::WeAreOld(peer.format, self.known.formats));

@@ -21,7 +21,7 @@ pub struct Network {
     pub weather: Weather,
     /// Hosts can always refuse to pass frames on.
     pub drops_detours: bool,
-    /// As between boxes of which one runs release 0.2.0.
+    /// Or those that tell of a box's holes.
     pub drops_inventories: bool,
     /// For each sender, how late all its frames are.
     pub lags: Vec<Duration>,

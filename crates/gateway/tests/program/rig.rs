@@ -239,7 +239,7 @@ async fn fake_link(
     stream.read_exact(&mut unread).await.ok()?;
     assert_eq!(std::mem::take(&mut unread), GREETING);
     let (key, mut wire) = (receive(&mut stream).await.ok()?, Vec::new());
-    let challenger = Challenger::new(seat, link::VERSIONS.newest, rand::random());
+    let challenger = Challenger::new(seat, rand::random());
     send(&mut stream, &ToGateway::Speaks(link::VERSIONS))
         .await
         .ok()?;

@@ -19,37 +19,37 @@ pub async fn identify(
     seat: u8,
     gateways: &Gateways,
 ) -> Option<(Arc<Gateway>, Tags)> {
-    let (key, version) = place.wait(first_words(tcp)).await??;
+    let key = place.wait(first_words(tcp)).await??;
     let Some(gateway) = gateways.find(&key.id()) else {
         place.wait(send(tcp, &None::<Challenge>)).await;
         return None;
     };
     // From here on, no crowd of strangers or of another key's connections turns this one out.
     let from = Origin::Gateway(gateway.id);
-    let proved = place.wait_for(from, challenge(tcp, seat, version, &key));
+    let proved = place.wait_for(from, challenge(tcp, seat, &key));
     Some((gateway, proved.await??))
 }
 
-async fn first_words(tcp: &mut TcpStream) -> Option<(PublicKey, u16)> {
+async fn first_words(tcp: &mut TcpStream) -> Option<PublicKey> {
     let mut bytes = [0; GREETING.len()];
     tcp.read_exact(&mut bytes).await.ok()?;
     let theirs = greeting::versions_in(bytes)?;
     send(tcp, &ToGateway::Speaks(VERSIONS)).await.ok()?;
     // Anyone can greet, so it is for the gateway to log a mismatch.
-    let Ok(version) = greeting::agree(theirs) else {
+    if greeting::agree(theirs).is_err() {
         // To close with its words unread would reset the connection, and might lose ours.
         tcp.shutdown().await.ok()?;
         tcp.read_exact(&mut [0; 4 * MAX_FRAME]).await.ok();
         return None;
-    };
-    Some((receive(tcp).await.ok()?, version))
+    }
+    receive(tcp).await.ok()
 }
 
-async fn challenge(tcp: &mut TcpStream, seat: u8, version: u16, key: &PublicKey) -> Option<Tags> {
+async fn challenge(tcp: &mut TcpStream, seat: u8, key: &PublicKey) -> Option<Tags> {
     let mut random = [0; 32];
     // Linux never cuts short a request for so few bytes.
     getrandom(&mut random, GetRandomFlags::empty()).ok()?;
-    let challenger = Challenger::new(seat, version, random);
+    let challenger = Challenger::new(seat, random);
     send(tcp, &Some(challenger.challenge)).await.ok()?;
     challenger.accept(key, &receive(tcp).await.ok()?)
 }

@@ -8,7 +8,7 @@ use hushvault_link::handshake::{Challenge, Failure, LinkKey, Proof, receive, sen
 use hushvault_link::tags::Tags;
 use hushvault_link::{GREETING, ToBox, ToGateway, VERSIONS, greeting, write};
 use hushvault_protocol::format::Versions;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
@@ -32,13 +32,16 @@ fn key(number: u8) -> LinkKey {
     LinkKey::new([number; 32])
 }
 
-/// The gateway's end of a connection.
-struct Wire(TcpStream, Tags);
+/// The gateway's end of a connection. A stranger has no tags.
+struct Wire(TcpStream, Option<Tags>);
 
 impl Wire {
     async fn write_all(&mut self, frames: &[u8]) -> std::io::Result<()> {
         let mut wire = Vec::new();
-        self.1.add(frames, &mut wire);
+        match &mut self.1 {
+            Some(tags) => tags.add(frames, &mut wire),
+            None => wire.extend(frames),
+        }
         self.0.write_all(&wire).await
     }
 }
@@ -83,10 +86,7 @@ impl TestPort {
         let mut tcp = self.greet_from(1).await;
         send(&mut tcp, &key(number).public_key()).await.unwrap();
         let challenge = receive::<Option<_>>(&mut tcp).await.unwrap().unwrap();
-        (
-            Wire(tcp, key(number).tags(&challenge, VERSIONS.newest)),
-            challenge,
-        )
+        (Wire(tcp, Some(key(number).tags(&challenge))), challenge)
     }
 
     async fn link(&self, number: u8) -> Result<Wire, Failure> {
@@ -94,7 +94,7 @@ impl TestPort {
         let in_time = timeout(PATIENCE, key.introduce(&mut tcp, 0)).await;
         let tags = in_time.expect("it was never let in")?;
         assert!(hear(&mut tcp).await.is_some());
-        Ok(Wire(tcp, tags))
+        Ok(Wire(tcp, Some(tags)))
     }
 }
 
@@ -124,7 +124,12 @@ async fn is_served_for(proof: Proof, link: &mut Wire) -> bool {
 async fn any_gateway_is_told_the_boxes_versions_and_is_served_if_it_shares_one() {
     let port = TestPort::with(8).await;
     let (first, last) = (VERSIONS.oldest, VERSIONS.newest);
-    for (oldest, newest) in [(first, first), (last, last + 2), (last + 1, last + 2)] {
+    for (oldest, newest) in [
+        (first - 1, first - 1),
+        (first - 1, first),
+        (last, last + 2),
+        (last + 1, last + 2),
+    ] {
         let (mut tcp, theirs) = (port.connect_from(1).await, Versions { oldest, newest });
         let mut first_words = greeting::greeting(theirs).to_vec();
         write(&key(TRUE).public_key(), &mut first_words);
@@ -132,12 +137,12 @@ async fn any_gateway_is_told_the_boxes_versions_and_is_served_if_it_shares_one()
         assert_eq!(hear(&mut tcp).await, Some(ToGateway::Speaks(VERSIONS)));
         let is_served = match receive(&mut tcp).await {
             Ok(Some(challenge)) => {
-                let mut link = Wire(tcp, key(TRUE).tags(&challenge, oldest));
+                let mut link = Wire(tcp, Some(key(TRUE).tags(&challenge)));
                 is_served_for(key(TRUE).prove(&challenge), &mut link).await
             }
             _ => false,
         };
-        assert_eq!(is_served, oldest <= last);
+        assert_eq!(is_served, oldest <= last && first <= newest);
     }
 }
 
@@ -148,9 +153,7 @@ async fn nobody_on_the_path_can_speak_on_a_link_that_a_gateway_has_opened() {
     for forger in [None, Some(STOLEN)] {
         let (mut link, challenge) = port.claim(TRUE).await;
         assert!(is_served_for(key(TRUE).prove(&challenge), &mut link).await);
-        link.1 = forger.map_or_else(Tags::default, |it| {
-            key(it).tags(&challenge, VERSIONS.newest)
-        });
+        link.1 = forger.map(|it| key(it).tags(&challenge));
         let mut pings = Vec::new();
         (0..7).for_each(|number| write(&ToBox::Ping(number), &mut pings));
         link.write_all(&pings).await.unwrap();
@@ -160,23 +163,25 @@ async fn nobody_on_the_path_can_speak_on_a_link_that_a_gateway_has_opened() {
     }
 }
 
+/// So answers a box of release 0.3.0, if someone on the path has lowered the greeting to version 3.
 #[tokio::test]
 async fn nobody_on_the_path_can_talk_a_gateway_and_a_box_out_of_their_tags() {
-    let (port, path) = (
-        TestPort::with(8).await,
-        TcpListener::bind("127.0.0.1:0").await.unwrap(),
-    );
-    let mut tcp = TcpStream::connect(path.local_addr().unwrap())
+    let old_box = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut tcp = TcpStream::connect(old_box.local_addr().unwrap())
         .await
         .unwrap();
-    tokio::spawn(async move {
-        let (mut gateway, mut onward) = (path.accept().await?.0, port.connect_from(1).await);
-        gateway.read_exact(&mut [0; GREETING.len()]).await?;
-        onward
-            .write_all(&greeting::greeting(Versions::only(3)))
-            .await?;
-        copy_bidirectional(&mut gateway, &mut onward).await
-    });
+    let (mut theirs, mut nonce) = (old_box.accept().await.unwrap().0, [0; 32]);
+    nonce[..8].copy_from_slice(b"untagged");
+    let versions = Versions {
+        oldest: 3,
+        newest: 4,
+    };
+    send(&mut theirs, &ToGateway::Speaks(versions))
+        .await
+        .unwrap();
+    send(&mut theirs, &Some(Challenge { seat: 0, nonce }))
+        .await
+        .unwrap();
     let linked = key(TRUE).introduce(&mut tcp, 0).await;
     assert!(matches!(linked, Err(Failure::Lowered)));
 }
@@ -207,7 +212,7 @@ async fn a_proof_opens_only_its_own_connection_under_its_own_key_at_its_own_box(
 async fn a_stranger_who_sends_a_ping_or_begins_a_long_frame_is_hung_up_on() {
     let port = TestPort::with(8).await;
     for tcp in [port.greet_from(1).await, port.claim(TRUE).await.0.0] {
-        assert!(!is_served(&mut Wire(tcp, Tags::default())).await);
+        assert!(!is_served(&mut Wire(tcp, None)).await);
     }
     let mut tcp = port.greet_from(1).await;
     tcp.write_u16(1649).await.unwrap();
@@ -291,7 +296,7 @@ async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
     for _ in 0..2 * LINKS_OF_A_GATEWAY {
         for mut tcp in [
             port.link(STOLEN).await.unwrap(),
-            Wire(port.greet_from(1).await, Tags::default()),
+            Wire(port.greet_from(1).await, None),
         ] {
             let junk = junk.clone();
             tokio::spawn(async move { while tcp.write_all(&junk).await.is_ok() {} });

@@ -36,7 +36,7 @@ use self::stack::Stack;
 pub(crate) use self::stack::Worth;
 pub(crate) use self::stock::{Cause, Holes, Stock};
 use self::table::Table;
-pub(crate) use self::unconverted::{Gleaning, Recovered};
+pub(crate) use self::unconverted::Recovered;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::governance::keys::AccountHash;

@@ -2,41 +2,12 @@
 //! `Record::MISSING`. If every box lacks another, none has a segment that would fill a gap, so they go one by one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use super::{Merging, Shelf, Store};
-use crate::base::hardware::Disk;
-use crate::governance::keys::Keys;
-use crate::store::segments::{Heads, Key, Name, Partition, Record, Row, RowBuf, Segment};
+use super::{Merging, Store};
+use crate::store::segments::{Key, Partition, RowBuf};
 
 /// Rows that peers have sent, with their records.
 pub(crate) type Recovered = BTreeMap<Key, RowBuf>;
-
-/// Some pages of a peer's segment, which may have records that this box lacks.
-pub(crate) struct Gleaning {
-    pub shelf: Arc<Shelf>,
-    pub name: Name,
-    pub first: u64,
-    pub sealed: Vec<u8>,
-}
-
-impl Gleaning {
-    pub fn run(self, disk: &impl Disk, keys: &Keys, heads: &impl Heads) -> Recovered {
-        let mut found = Recovered::new();
-        Segment::each_row_in(keys, self.name, (self.first, &self.sealed), |theirs| {
-            let own = self.shelf.look_up(theirs.key.account(), None).finish(disk);
-            let lacks_it = |own: Row| {
-                own.record == Record::MISSING && heads.share_a_record(theirs.head, own.head)
-            };
-            if theirs.record.is_secret()
-                && own.is_ok_and(|it| it.row.is_some_and(|it| lacks_it(it.row())))
-            {
-                found.insert(theirs.key, theirs.into());
-            }
-        });
-        found
-    }
-}
 
 impl Store {
     /// The partitions whose tables have marks. Those show as gaps only once they are cut and merged.

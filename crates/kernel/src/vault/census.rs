@@ -11,13 +11,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Vault;
-use crate::base::keyring::Epoch;
 use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
 use crate::base::{LOGS, Seat};
 use crate::consensus::context::host::Host;
-use crate::consensus::frames::{Frame, Holding, Inventory, Moment, Service};
+use crate::consensus::frames::{Frame, Inventory, Moment, Service};
 use crate::governance::amendment::Provision;
-use crate::governance::formats::AFTER_0_2_0;
 use crate::governance::operator::{Stall, Wholeness};
 use crate::governance::order::Incarnation;
 use crate::store::{Cause, Holes, Stock};
@@ -25,8 +23,6 @@ use crate::store::{Cause, Holes, Stock};
 #[derive(Default)]
 pub(super) struct Census {
     inventories: BTreeMap<Seat, Inventory>,
-    /// When each box last said that all its records are under a rotated key. Release 0.2.0 says so only if it has no gap.
-    swept: BTreeMap<Seat, Duration>,
     lasting: [Option<Lasting>; LOGS],
     /// The last amendment from before this box began to serve with holes that an absent one may fill.
     lacks_since_serial: Option<u32>,
@@ -49,7 +45,7 @@ struct Witnesses {
     most_have_holes: bool,
     make_a_majority: bool,
     are_all: bool,
-    /// And none of them may get its file back, or is taken on its host's word for a whole file.
+    /// And none of them may get its file back.
     prove_a_loss: bool,
     /// Some box has other holes, or none.
     are_contradicted: bool,
@@ -107,10 +103,6 @@ impl<H: Host> Vault<H> {
     }
 
     fn witnesses(&self, log: usize, holes: Holes) -> Witnesses {
-        let by_the_host = match self.in_force().format < AFTER_0_2_0 {
-            true => self.cx.host.repairs(log).lacking_too,
-            false => Default::default(),
-        };
         let (mut alike, mut are_sure, mut unlike, mut unreadable) = (0, true, 0, 0);
         for seat in self.cx.charter.all_seats() {
             let stock = match seat == self.cx.me.seat() {
@@ -120,9 +112,6 @@ impl<H: Host> Vault<H> {
             let is_sure = match stock {
                 Some(Stock::Lacks(its)) if its.digest == holes.digest => {
                     its.cause < Cause::Vanished
-                }
-                None if self.sends_no_inventory(seat) && by_the_host.contains(&seat) => {
-                    holes.cause <= Cause::Short && !self.logs[log].is_gleaning()
                 }
                 _ => {
                     unlike += usize::from(matches!(stock, Some(Stock::Lacks(_))));
@@ -171,22 +160,13 @@ impl<H: Host> Vault<H> {
         said.is_some_and(|(it, _)| it.sent.0 == one && it.stocks == [Stock::Full; LOGS])
     }
 
-    fn sends_no_inventory(&self, seat: Seat) -> bool {
-        self.in_force().format < AFTER_0_2_0
-            && self.cx.linked.contains(&seat)
-            && !self.census.inventories.contains_key(&seat)
-    }
-
     /// What that seat's box has said of itself lately, and since this time.
     pub(super) fn service_of(&self, seat: Seat, since: Duration) -> Service {
         if seat == self.cx.me.seat() {
             return self.own_service(std::array::from_fn(|log| self.wholeness(log)));
         }
-        let is_recent = |at: &Duration| *at >= since && self.cx.within(INVENTORY_TICKS, *at);
-        let has_swept = self.census.swept.get(&seat).is_some_and(is_recent);
         match self.inventory_of(seat) {
             Some((inventory, asked)) if asked >= since => inventory.service,
-            None if self.sends_no_inventory(seat) && has_swept => Service::VotesAsACopy,
             _ => Service::None,
         }
     }
@@ -270,7 +250,6 @@ impl<H: Host> Vault<H> {
                 .map(|it| it.sent.0.seat())
                 .collect();
             self.logs[log].spares_a_retired_disk = self.logs[0].ledger.spares_a_retired_disk();
-            self.logs[log].note_newer_peers(self.census.inventories.keys().copied().collect());
             self.logs[log].seek_records(&mut self.cx, peers);
         }
         let (wholeness, offers_more) = (self.judge_stock(log, stock), self.is_offered_more(log));
@@ -292,10 +271,9 @@ impl<H: Host> Vault<H> {
         self.cx.send(to, &Frame::Inventory(inventory.into()));
     }
 
-    /// The box at its other end may have gone back to release 0.2.0.
+    /// The box at its other end may have started anew.
     pub(super) fn census_linked(&mut self, seat: Seat) {
         self.census.inventories.remove(&seat);
-        self.census.swept.remove(&seat);
     }
 
     pub(super) fn hear_inventory(&mut self, new: Inventory) {
@@ -309,12 +287,5 @@ impl<H: Host> Vault<H> {
         if !self.inventory_of(sender.seat()).is_some_and(is_older) {
             self.census.inventories.insert(sender.seat(), new);
         }
-    }
-
-    pub(super) fn overhear_holding(&mut self, holding: &Holding) {
-        match holding.swept_into > Epoch::FOUNDING {
-            true => self.census.swept.insert(holding.tenure.seat, self.cx.now),
-            false => self.census.swept.remove(&holding.tenure.seat),
-        };
     }
 }

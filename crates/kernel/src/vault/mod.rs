@@ -548,7 +548,6 @@ impl<H: Host> Vault<H> {
             Frame::Support(support) if support.seat == from => self.hear_support(*support),
             Frame::Seating(seating) => self.follow_seating(seating),
             Frame::Holding(it) if it.tenure.seat == from && from != self.cx.me.seat() => {
-                self.overhear_holding(&it);
                 self.sharing.holdings.insert(from, it);
             }
             Frame::Inventory(it) if it.sent.0.seat() == from && from != self.cx.me.seat() => {

@@ -11,7 +11,6 @@ use crate::consensus::frames::Holding;
 use crate::consensus::journal::KeyJob;
 use crate::governance::amendment::CharterCommand;
 use crate::governance::epochs::Rotation;
-use crate::governance::formats::AFTER_0_2_0;
 use crate::governance::operator::EpochStatus;
 use crate::store::Sizes;
 
@@ -63,11 +62,9 @@ impl<H: Host> Vault<H> {
         has_room && (is_due || epochs.wanted > begun)
     }
 
-    /// Epoch 0's key cannot be erased. But a box of release 0.2.0 that rebuilds in a rotation can pass for whole, so an
-    /// upgrade ends first.
+    /// Epoch 0's key cannot be erased.
     fn should_leave_epoch_0(&self) -> bool {
         self.in_force().epochs.begun == Epoch::FOUNDING
-            && self.in_force().format >= AFTER_0_2_0
             && self.cx.now >= self.begun.1 + FOUNDING_EPOCH
     }
 

@@ -75,6 +75,6 @@ fn seats(reports: &[Report]) -> BTreeSet<Seat> {
         .collect()
 }
 
-pub(super) fn knows(report: &Report, format: u16) -> bool {
+fn knows(report: &Report, format: u16) -> bool {
     (report.program.iter()).any(|it| it.known.formats.includes(format))
 }

@@ -21,14 +21,12 @@ use serde::{Deserialize, Serialize};
 use super::draft::is_catching_up;
 use super::draft::{check_history, has_serving_majority};
 use super::effect::await_effect;
-use super::formats::{Readers, knows};
+use super::formats::Readers;
 use super::former::FormerReopening;
 use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, check_lapse, serving_era};
 use super::seats::{Outlook, Progress};
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
-use crate::admin::{
-    Admin, AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat,
-};
+use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
 use crate::turn::Turn;
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -126,12 +124,12 @@ impl OrderFile {
         };
         let mut order = draft_without(without)?;
         let reports = admins.signed_reports(None).await.into_iter();
-        let behind = Readers::of(in_force.format, &in_force, reports.map(|(_, it)| it)).behind();
+        let format = in_force.format.max(AFTER_0_2_0);
+        let behind = Readers::of(format, &in_force, reports.map(|(_, it)| it)).behind();
         ensure!(
             draft_without(&(without | &behind)).is_ok(),
-            "seats {:?} run a release that does not know format {}, and the vault cannot open without them; upgrade those boxes first",
-            Vec::from_iter(&behind),
-            in_force.format
+            "seats {:?} run a release that does not know format {format}, and the vault cannot open without them; upgrade those boxes first",
+            Vec::from_iter(&behind)
         );
         check_commits(&order, &heard)?;
         for file in after {
@@ -452,13 +450,11 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
                 since.elapsed() < WAIT_TO_SERVE || has_seated_majority(&charter, &statuses);
             ensure!(may_serve, "the vault stays closed: {spent}");
         } else {
-            // Boxes say best what is wrong with an order of release 0.2.0, and those of that release take it.
-            let may_lapse = serving.is_none() && !order.incarnations.is_empty();
-            was_taken |= answers.iter().any(Result::is_ok);
-            if may_lapse && let Err(why) = check_lapse(order, &charter, &statuses) {
-                ensure!(was_taken && opens_soon(admins, order.era).await, why);
-                return Ok(Submitted::OpenAlready);
+            // Boxes say best what is wrong with an order that names none of them.
+            if serving.is_none() && !order.incarnations.is_empty() {
+                check_lapse(order, &charter, &statuses)?;
             }
+            was_taken |= answers.iter().any(Result::is_ok);
             let why = with_advice_on_signers(&commonest_refusal(&answers));
             ensure!(was_taken, "no box took the order; for example, {why}");
         }
@@ -477,22 +473,6 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
 fn stops_every_ballot(objection: &str) -> bool {
     let passing = (0..LOGS).map(OrderError::LedgerAhead);
     !(passing.chain([OrderError::Uncounted])).any(|it| it.to_string() == objection)
-}
-
-/// Boxes of release 0.2.0 carry an order out whoever has restarted.
-async fn opens_soon(admins: &Admins, era: u32) -> bool {
-    let mut began = Instant::now();
-    while began.elapsed() < WAIT_TO_SERVE
-        && let Ok((statuses, InForce { charter, .. })) = look(admins).await
-    {
-        if serving_era(&charter, &statuses) >= Some(era) {
-            return true;
-        } else if is_catching_up(&charter, &statuses, era) {
-            began = Instant::now();
-        }
-        tokio::time::sleep(GLANCE).await;
-    }
-    false
 }
 
 /// A box that has come up since the signing may know that the others were restored from images.
@@ -532,8 +512,7 @@ fn with_advice_on_signers(why: &str) -> String {
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
 async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
-    // A judge that falls silent stays one.
-    let (mut was_taken, mut later) = (false, Vec::new());
+    let mut was_taken = false;
     loop {
         let (statuses, in_force) = look(admins).await?;
         let (_, report) = admins
@@ -565,16 +544,8 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
             None => {
                 if !was_taken {
                     check_upgraded(admins, &signed.order, &in_force).await?;
-                    // A box of release 0.2.0 would let a chip that has left return.
-                    let before = &report.status.in_force;
-                    if let Ok(after) = before.preview(&signed.order) {
-                        after.target.check_returns(before)?;
-                    }
                 }
-                later.extend(judges(admins, &signed.order, &report.status.in_force).await);
-                let asked =
-                    (admins.ports.iter()).filter(|it| later.is_empty() || later.contains(it));
-                let answers = join_all(asked.map(|admin| admin.amendment(signed))).await;
+                let answers = join_all(admins.ports.iter().map(|it| it.amendment(signed))).await;
                 // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
                 was_taken |= answers.iter().any(Result::is_ok);
                 // A box learns a second late that another has its vote back, or all its records.
@@ -602,28 +573,6 @@ async fn amend(admins: &Admins, turn: &Turn<'_>, signed: &Signed<Amendment>) -> 
     }
 }
 
-/// A box of release 0.2.0 would give up a chip that has a last copy. So such an order goes to these alone, if there are
-/// any: the later boxes whose own seats it leaves alone.
-async fn judges<'a>(admins: &'a Admins, order: &Amendment, before: &InForce) -> Vec<&'a Admin> {
-    let may_give_up = matches!(
-        order.change,
-        Provision::NewChip { .. } | Provision::Seats(_)
-    );
-    let after = match before.preview(order) {
-        Ok(after) if may_give_up && before.format < AFTER_0_2_0 => after,
-        _ => return Vec::new(),
-    };
-    let if_one = async |admin: &'a Admin| {
-        let (_, report) = admin.signed_report(admins.fleet, None).await.ok()?;
-        let tenure = report.status.incarnation.tenure();
-        let stays = before.counts(tenure)
-            && after.target.get(tenure.seat) == before.target.get(tenure.seat);
-        (stays && knows(&report, AFTER_0_2_0)).then_some(admin)
-    };
-    let answers = join_all(admins.ports.iter().map(if_one)).await;
-    Vec::from_iter(answers.into_iter().flatten())
-}
-
 fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
     let (Provision::Releases(next), Some(old)) = (&amendment.change, before.approvals()) else {
         return false;
@@ -633,18 +582,31 @@ fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
 
 /// Any box that runs a release which stays can take the amendment, and the others stop as soon as it commits.
 async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InForce) -> Result<()> {
+    let reports = Vec::from_iter(
+        admins
+            .signed_reports(None)
+            .await
+            .into_iter()
+            .map(|(_, it)| it),
+    );
+    let readers = |format| Readers::of(format, in_force, reports.iter().cloned());
+    // Such a box would take orders that later ones refuse, such as to give up a chip that has a last copy.
+    let too_old = readers(AFTER_0_2_0).behind();
+    ensure!(
+        too_old.is_empty(),
+        "seats {:?} run a release before 0.3.0, to which this tool gives no order; upgrade or stop those boxes, \
+         or use their own release's `hushvault`",
+        Vec::from_iter(too_old)
+    );
     let next = match &amendment.change {
         Provision::Releases(next) if retires_a_release(amendment, in_force) => next,
-        Provision::Format { format } => {
-            let reports = admins.signed_reports(None).await.into_iter();
-            return Readers::of(*format, in_force, reports.map(|(_, it)| it)).check();
-        }
+        Provision::Format { format } => return readers(*format).check(),
         _ => return Ok(()),
     };
     // A box that is silent may serve all the same, on the release that goes.
     let mut silent = BTreeSet::from_iter(in_force.charter.all_seats());
     let (mut behind, mut upgraded) = (BTreeSet::new(), Vec::new());
-    for (_, report) in admins.signed_reports(None).await {
+    for report in reports {
         let seat = report.status.incarnation.seat();
         silent.remove(&seat);
         if report.runs.is_some_and(|release| next.cover(release)) {

@@ -59,16 +59,25 @@ async fn boxes_link_at_the_highest_version_that_both_know_or_both_name_the_misma
 #[tokio::test]
 async fn an_old_release_links_until_the_fleet_switches_and_is_then_told_why_not() {
     for new in 0..2 {
-        let (mut pair, mut formats) = (pair(), [4, 4]);
-        pair[new].known.formats = versions(4, 5);
-        pair[1 - new].known.formats = versions(4, 4);
+        let (mut pair, mut formats) = (pair(), [6, 6]);
+        pair[new].known.formats = versions(5, 7);
+        pair[1 - new].known.formats = versions(5, 6);
         assert!(call(&pair, formats).await.iter().all(Result::is_ok));
-        formats[new] = 5;
+        formats[new] = 7;
         let met = call(&pair, formats).await;
-        assert_eq!(met[new], Err(Mismatch::PeerIsOld(5, versions(4, 4))));
-        assert_eq!(met[1 - new], Err(Mismatch::WeAreOld(5, versions(4, 4))));
-        pair[1 - new].known.formats = versions(4, 5);
+        assert_eq!(met[new], Err(Mismatch::PeerIsOld(7, versions(5, 6))));
+        assert_eq!(met[1 - new], Err(Mismatch::WeAreOld(7, versions(5, 6))));
+        pair[1 - new].known.formats = versions(5, 7);
         assert!(call(&pair, formats).await.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test]
+async fn a_box_of_release_0_2_0_gets_no_link_even_in_its_own_format() {
+    for new in 0..2 {
+        let mut pair = pair();
+        pair[1 - new].known.formats = versions(5, 5);
+        assert_eq!(call(&pair, [5, 5]).await[new], Err(Mismatch::PeerIsTooOld));
     }
 }
 

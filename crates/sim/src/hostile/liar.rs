@@ -207,16 +207,12 @@ impl Host for Liar {
     fn repairs(&self, log: usize) -> Repairs {
         let truth = self.policy.repairs(log);
         if self.lies(Lie::VouchFalsely) {
-            Repairs {
-                lacking_too: (0..Seat::MAX).collect(),
-                ..Repairs::default()
-            }
+            Repairs::default()
         } else if self.lies(Lie::FalseRepairs) {
             Repairs {
                 missing: 7,
                 unavailable: u64::MAX,
                 missing_chain_bytes: u64::MAX,
-                lacking_too: BTreeSet::new(),
                 seconds_left: Some(u64::MAX),
             }
         } else {

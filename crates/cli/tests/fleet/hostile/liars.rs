@@ -8,12 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use hushvault_kernel::governance::Charter;
-use hushvault_lab::ceremony::OrderFile;
 use serde_json::Value;
 
 use super::*;
-use crate::custodians::{FOUNDERS, command, order, power_cut, say, signed};
+use crate::custodians::{FOUNDERS, command, order, power_cut, say};
 
 const NEARLY_THE_LAST_ERA: u32 = u32::MAX - 1;
 
@@ -440,61 +438,4 @@ async fn hosts_that_hide_a_reopening_get_no_second_one_from_the_same_command() {
     let all = statuses(&admins).await;
     assert!(all.iter().all(|it| it.marks.era <= served));
     say(&rig, &line);
-}
-
-/// Hosts that give no report, and so stand for boxes of 0.2.0, and whether one has been offered an amendment.
-fn old_hosts(rig: &Rig, count: usize) -> (Vec<Admin>, Arc<AtomicBool>) {
-    let was_asked = Arc::new(AtomicBool::new(false));
-    let old = |admin| {
-        let noted = was_asked.clone();
-        host(admin, move |call, _, _| {
-            noted.fetch_or(call.starts_with("POST /amendment"), Relaxed);
-        })
-    };
-    let hosts = Vec::from_iter(rig.layout().admins()[..count].iter().map(old));
-    (hosts, was_asked)
-}
-
-/// See `journal/bugs/retirement-erases-the-last-copy.md`.
-#[tokio::test]
-#[ignore = "slow"]
-async fn in_format_5_only_the_upgraded_boxes_are_asked_to_retire_a_chip() {
-    let rig = Rig::on_files_with(|it| Charter { format: 5, ..it }).await;
-    let chip = say(&rig, "make chip --factory factory.key late");
-    let terms = format!("new-chip --seat 4 --chip {chip}");
-    let file = signed(&rig, "retirement", &terms, &FOUNDERS);
-    let (old, was_asked) = old_hosts(&rig, 1);
-    say(
-        &rig,
-        &format!("order submit {} {file}", through(&rig, &old)),
-    );
-    assert_eq!(rig.folder().in_force().await.unwrap().retired.len(), 1);
-    assert!(!was_asked.load(Relaxed));
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn in_format_5_no_old_box_is_asked_though_the_upgraded_ones_are_not_ready() {
-    let rig = Rig::on_files_with(|it| Charter { format: 5, ..it }).await;
-    let file = signed(&rig, "removal", "seats --remove 4", &FOUNDERS);
-    rig.boxes()[2..].iter().for_each(|one| one.kill());
-    let upgraded = rig.layout().admins().remove(1);
-    eventually("it is not ready", async || !upgraded.is_ready().await).await;
-    let (old, was_asked) = old_hosts(&rig, 1);
-    let submit = format!("order submit {} {file}", through(&rig, &old));
-    assert!(!command(&rig, &submit).status.success());
-    assert!(!was_asked.load(Relaxed));
-}
-
-/// Its host could drop the order.
-#[tokio::test]
-#[ignore = "slow"]
-async fn in_format_5_the_one_upgraded_box_is_not_the_judge_of_its_own_removal() {
-    let rig = Rig::on_files_with(|it| Charter { format: 5, ..it }).await;
-    signed(&rig, "removal", "seats --remove 4", &[]);
-    let file: OrderFile = hushvault_lab::files::read(&rig.folder().path().join("removal")).unwrap();
-    let (mut admins, (old, was_asked)) = (rig.folder().admins().unwrap(), old_hosts(&rig, 4));
-    admins.ports.splice(..4, old);
-    let unsigned = file.submit(&admins, None, |_| ()).await;
-    assert!(unsigned.is_err() && was_asked.load(Relaxed));
 }

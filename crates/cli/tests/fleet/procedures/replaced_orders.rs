@@ -1,13 +1,12 @@
 //! What the tools say of orders that wait, are cancelled, or come late.
 
 use hushvault_kernel::amendment::Provision;
-use hushvault_kernel::governance::Charter;
 use hushvault_kernel::seating::Target;
-use hushvault_lab::ceremony::{OrderFile, Paper, sign};
+use hushvault_lab::ceremony::{OrderFile, Paper};
 use hushvault_ops::operate::{Operator, Restart};
 
 use super::*;
-use crate::custodians::{command, order, power_cut, signed};
+use crate::custodians::{command, order, signed};
 
 /// The order that adds a seat whose machine never comes.
 fn growth(rig: &Rig) -> String {
@@ -59,29 +58,6 @@ async fn the_wait_after_a_theft_lasts_while_the_removal_is_queued_and_no_late_or
     let back = Provision::Seats(Target::of(&founders));
     let refusal = rig.folder().amend(back).await.unwrap_err();
     assert_says(&format!("{refusal:#}"), "seat 4 is retired");
-}
-
-/// A box of 0.2.0 would take it.
-#[tokio::test]
-#[ignore = "slow"]
-async fn in_format_5_no_box_is_offered_an_order_that_brings_a_removed_chip_back() {
-    let rig = Rig::on_files_with(|it| Charter { format: 5, ..it }).await;
-    let removal = signed(&rig, "removal", "seats --remove 4", &FOUNDERS);
-    say(&rig, &format!("order submit --dir . --wait 60 {removal}"));
-
-    let (folder, admins) = (rig.folder(), rig.folder().admins().unwrap());
-    let back = Provision::Seats(Target::of(&folder.charter().unwrap()));
-    let mut late = OrderFile::propose_amendment(&admins, back).await.unwrap();
-    let Paper::Amendment(paper) = &mut late.paper else {
-        panic!("it is an amendment")
-    };
-    *paper = sign(paper.order.clone(), &folder.custodians().unwrap());
-    let refusal = late.submit(&admins, None, |_| ()).await.err().unwrap();
-    let refusal = format!("{refusal:#}");
-    assert!(
-        refusal.starts_with("the chip for seat 4 is retired"),
-        "{refusal}"
-    );
 }
 
 #[tokio::test]
@@ -160,25 +136,4 @@ fn an_order_of_the_first_release_that_boxes_would_take_is_not_said_to_be_refused
     let chip = hushvault_kernel::governance::PublicKey([7; 32]);
     signed.order.change = Provision::NewChip { seat: 2, chip };
     assert_eq!(file.review().unwrap().warnings, [""; 0]);
-}
-
-/// Boxes of release 0.2.0 would carry the lapsed order out themselves. Here a second one stands in for them.
-#[tokio::test]
-#[ignore = "slow"]
-async fn a_lapsed_reopening_is_not_called_a_failure_as_the_vault_opens() {
-    let rig = Rig::on_files().await;
-    power_cut(&rig).await;
-    let lapsed = signed(&rig, "lapsed", "reopen", &FOUNDERS);
-    for one in &rig.boxes()[..3] {
-        one.kill();
-        one.restart().unwrap();
-        eventually("the box answers", async || one.status().await.is_ok()).await;
-    }
-    let good = signed(&rig, "good", "reopen", &FOUNDERS);
-    std::thread::scope(|scope| {
-        let waiting = scope.spawn(|| submit(&rig, &lapsed));
-        std::thread::sleep(std::time::Duration::from_millis(300));
-        stdout_of(submit(&rig, &good));
-        assert_says(&stdout_of(waiting.join().unwrap()), "the vault was open");
-    });
 }

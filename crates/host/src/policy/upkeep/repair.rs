@@ -6,13 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::gleaning::Gleaning;
 use super::transfers::Ended;
 use super::{Asking, Source, Transfers};
 use crate::kernel::segments::{Name, PAGE, Partition};
 use crate::kernel::{Files, Gap, Seat};
 use crate::policy::context::Context;
-use crate::policy::messages::{Pages, Want};
+use crate::policy::messages::Want;
 use crate::policy::tuning::{ASK_AGAIN_TICKS, PAGES_PER_REST, TRANSFERS};
 use crate::policy::words::Notice;
 
@@ -30,21 +29,12 @@ struct Errand {
     /// This partition's damaged segments. Denials hold only while they are the same.
     damaged: Vec<Name>,
     denials: BTreeSet<Seat>,
-    /// Those of them whose last answer showed what they hold, and was not cut short.
-    lacking_too: BTreeSet<Seat>,
-    /// The peers whose segments may have single records that this box lacks, and whether the kernel has seen them all.
-    gleaned: BTreeMap<Seat, bool>,
-    gleaning: Option<Gleaning>,
     asking: Asking,
     /// What this peer, or this disk, has offered. The last is on its way.
     offer: Vec<Name>,
     offered_by: Option<Seat>,
     /// Some of it did not come, for no lack of the peer's.
     was_cut_short: bool,
-    /// The peer sent fewer bytes than it was asked for.
-    fell_short: bool,
-    /// The segments that were short here when the offer came.
-    short: Vec<Name>,
     rests_until: Duration,
     is_reported: bool,
 }
@@ -58,16 +48,6 @@ impl Repair {
     pub fn denied_by(&self, peers: usize) -> u64 {
         let errands = self.errands.values();
         errands.filter(|it| it.denials.len() >= peers).count() as u64
-    }
-
-    /// The peers that have shown that they can fill none of the gaps.
-    pub fn lacking_too(&self) -> BTreeSet<Seat> {
-        let each = self.errands.values().map(|it| {
-            let mut peers = &it.lacking_too & &it.denials;
-            peers.retain(|peer| it.gleaned.get(peer) != Some(&false));
-            peers
-        });
-        each.reduce(|all, one| &all & &one).unwrap_or_default()
     }
 
     /// The seats have changed, so the denials count no more.
@@ -126,13 +106,6 @@ impl Repair {
                 transfers.start(cx, *name, errand.offered_by);
                 continue;
             }
-            if let Some(gleaning) = &mut errand.gleaning {
-                let Some(is_done) = gleaning.poll(cx) else {
-                    continue;
-                };
-                errand.gleaned.insert(gleaning.peer, is_done);
-                errand.gleaning = None;
-            }
             let Gap { partition, through } = errand.gap;
             let (bits, number) = (partition.bits(), partition.number());
             let want = Want::Segments {
@@ -173,8 +146,6 @@ impl Repair {
         };
         // A segment that is ahead of this ledger may do once that has caught up.
         let is_ahead = names.iter().any(|it| it.cut > files.through());
-        let mut unseen = names.clone();
-        unseen.retain(|it| files.would_glean(from, it) && errand.gleaned.get(&from) != Some(&true));
         let leads_on = |it: &Name| self.stands_still && it.cut > files.through();
         names.retain(|it| {
             leads_on(it) || (files.would_fill(errand.gap, it) && !files.has_resealed(it))
@@ -190,37 +161,13 @@ impl Repair {
         if source.leaves_to_a_neighbour(cx, from, bytes, self.waiting_since) {
             return errand.asking.start_over(cx.now + cx.tuning.tick);
         }
-        if !unseen.is_empty() {
-            errand.gleaned.insert(from, false);
-            errand.gleaning = Some(Gleaning::new(from, unseen));
-        }
         // A box that has no seat yet may well have nothing.
         let is_seated = cx.charter.all_seats().any(|it| it == from);
         if names.is_empty() && is_seated {
             errand.denials.insert(from);
-            errand.lacking_too.insert(from);
-        } else if names.iter().any(|it| !errand.damaged.contains(it)) {
-            errand.lacking_too.remove(&from);
         }
         (errand.offer, errand.offered_by) = (names, Some(from));
-        errand.fell_short = false;
-        let own = files.segments(partition).into_iter();
-        errand.short = own.filter(|it| it.is_short()).map(|it| it.name()).collect();
         errand.was_cut_short = is_early || is_ahead || !is_seated;
-    }
-
-    /// `None` if the peer was busy.
-    pub fn got(
-        &mut self,
-        cx: &mut Context,
-        files: &mut Files,
-        (from, pages): (Seat, &Pages),
-        bytes: Option<&[u8]>,
-    ) {
-        let all = self.errands.values_mut().flat_map(|it| &mut it.gleaning);
-        for gleaning in all.filter(|it| it.peer == from) {
-            gleaning.got(cx, files, pages, bytes);
-        }
     }
 
     /// Call it once the ledger has taken the survey, and the gaps have been reviewed.
@@ -233,17 +180,11 @@ impl Repair {
                 continue;
             }
             errand.was_cut_short |= !is_sound && ended.denied_by != errand.offered_by;
-            // A peer that offers the same short file again, and again has no more of it, has a short one too.
-            errand.fell_short |= !ended.were_sent && !errand.short.contains(&ended.name);
             errand.offer.retain(|it| files.would_fill(errand.gap, it));
             if let Some(peer) = errand.offered_by.take_if(|_| errand.offer.is_empty()) {
                 errand
                     .denials
                     .extend((!errand.was_cut_short).then_some(peer));
-                match errand.was_cut_short || errand.fell_short {
-                    true => errand.lacking_too.remove(&peer),
-                    false => errand.lacking_too.insert(peer),
-                };
             }
         }
     }
@@ -255,15 +196,10 @@ impl Errand {
             gap,
             damaged: Vec::new(),
             denials: BTreeSet::new(),
-            lacking_too: BTreeSet::new(),
-            gleaned: BTreeMap::new(),
-            gleaning: None,
             asking: Asking::default(),
             offer: Vec::new(),
             offered_by: None,
             was_cut_short: false,
-            fell_short: false,
-            short: Vec::new(),
             rests_until: Duration::ZERO,
             is_reported: false,
         }

@@ -36,8 +36,6 @@ struct Transfer {
     may_be_common: bool,
     /// No other peer has been asked.
     has_one_peer: bool,
-    /// Some reply lacked bytes. The peer may have failed to read them, or have just replaced the file.
-    fell_short: bool,
     /// At the last survey.
     damaged: Vec<u64>,
     wanted: VecDeque<Range<u64>>,
@@ -59,8 +57,6 @@ pub(super) struct Ended {
     pub survey: Option<Survey>,
     /// This peer has not supplied the pages that are still damaged.
     pub denied_by: Option<Seat>,
-    /// It has sent every one of them, so its own are spoiled too.
-    pub were_sent: bool,
 }
 
 impl Transfers {
@@ -73,7 +69,6 @@ impl Transfers {
                 owner: peer,
                 may_be_common: !name.lacks_records,
                 has_one_peer: true,
-                fell_short: false,
                 damaged: Vec::new(),
                 wanted: VecDeque::new(),
                 asked: Vec::new(),
@@ -94,13 +89,12 @@ impl Transfers {
             let denied_by = transfer
                 .peer
                 .filter(|_| transfer.has_one_peer && !damaged.is_empty());
-            let were_sent = !self.all.remove(at).fell_short;
+            self.all.remove(at);
             let survey = Some(survey);
             return self.ended.push(Ended {
                 name,
                 survey,
                 denied_by,
-                were_sent,
             });
         }
         let runs = damaged.chunk_by(|a, b| a + 1 == *b);
@@ -122,7 +116,6 @@ impl Transfers {
                 name: transfer.name,
                 survey: None,
                 denied_by: None,
-                were_sent: false,
             });
             false
         });
@@ -170,7 +163,6 @@ impl Transfers {
         }
         bytes.truncate(bytes_in(&asked));
         let (name, len) = (transfer.name, bytes.len());
-        transfer.fell_short |= len < bytes_in(&asked);
         match len {
             0 => transfer.wanted.retain(|it| it.start < asked.start),
             _ => cx.store(name.log.into(), Task::Write(name, asked.start, bytes)),

@@ -130,8 +130,5 @@ pub struct Repairs {
     pub unavailable: u64,
     /// Of the blocks that it has been offered, and has yet to fetch.
     pub missing_chain_bytes: u64,
-    /// The peers that have answered for every gap, and could fill none. It stands in for the word of a box of release
-    /// 0.2.0, which gives none, and so counts only while format 5 is in force.
-    pub lacking_too: BTreeSet<Seat>,
     pub seconds_left: Option<u64>,
 }

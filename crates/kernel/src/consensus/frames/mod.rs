@@ -120,12 +120,12 @@ pub(crate) enum LogFrame {
 }
 
 impl Frame {
-    /// It goes before a frame that release 0.2.0 does not know. That reads it as `Halted` of no seat, and skips the rest.
-    const NEWER: [u8; 2] = [8, Seat::MAX];
+    /// Release 0.3.0 puts it before some frames, and takes them without.
+    const PREFIX: [u8; 2] = [8, Seat::MAX];
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let is_no_log = |log: u8| usize::from(log) >= LOGS;
-        let bytes = bytes.strip_prefix(&Self::NEWER).unwrap_or(bytes);
+        let bytes = bytes.strip_prefix(&Self::PREFIX).unwrap_or(bytes);
         match postcard::from_bytes(bytes).ok()? {
             Self::Log(log, _) | Self::Relay(log, ..) if is_no_log(log) => None,
             Self::Relay(.., to) if to.len() > 512 => None,

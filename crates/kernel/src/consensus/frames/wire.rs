@@ -15,12 +15,7 @@ pub struct Wire(pub(crate) Bytes);
 
 impl Frame {
     pub fn encode(&self) -> Wire {
-        Wire(match self {
-            Self::Inventory(_) | Self::Log(_, LogFrame::Records(_)) => {
-                encode(&(Self::NEWER, self)).into()
-            }
-            _ => encode(self).into(),
-        })
+        Wire(encode(self).into())
     }
 }
 

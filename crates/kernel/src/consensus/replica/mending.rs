@@ -73,23 +73,6 @@ impl Replica {
         }
     }
 
-    /// Those that send inventories.
-    pub fn note_newer_peers(&mut self, peers: BTreeSet<Seat>) {
-        self.storage.gleanings.newer_peers = peers;
-    }
-
-    pub fn is_gleaning(&self) -> bool {
-        self.storage.gleanings.are_pending()
-    }
-
-    pub(super) fn fold_in_gleaned(&mut self, cx: &mut Context) {
-        if self.storage.may_merge()
-            && let Some(fold) = self.storage.gleanings.next_fold(&self.ledger.store)
-        {
-            self.fold_in(cx, fold);
-        }
-    }
-
     fn fold_in(&mut self, cx: &mut Context, fold: Merging) {
         self.storage.is_merging = true;
         self.ledger.store.purge_anew(fold.partition);

@@ -185,7 +185,6 @@ impl Replica {
             }
             Done::Merged(segment) => {
                 self.storage.is_merging = false;
-                self.storage.gleanings.merged(segment.is_some());
                 if let Some(count @ 1..) = segment.as_ref().map(|it| it.summary().disputed) {
                     let log = self.log;
                     cx.notice(Notice::Disputed { log, count });
@@ -211,7 +210,6 @@ impl Replica {
                     cx.notice(Notice::Reloaded(self.log));
                 }
             }
-            Done::Gleaned(rows) => self.storage.gleanings.add(rows),
             Done::Listed(accounts) => self.records_listed(accounts),
             Done::Found(asker, found) => self.records_found(cx, asker, &found),
             Done::LookedUp(_) => unreachable!("the vault takes those"),
@@ -283,7 +281,6 @@ impl Replica {
         }
         self.cut_marked_tables();
         self.go_on_seeking(cx);
-        self.fold_in_gleaned(cx);
         self.tend_store(cx);
         self.reseal_if_due(cx);
         let files = self.files();

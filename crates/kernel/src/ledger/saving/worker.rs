@@ -14,7 +14,7 @@ use crate::ledger::Ledger;
 use crate::ledger::head::HeadRules;
 use crate::ledger::saving::chain::{Block, Bridge, Opened};
 use crate::store::segments::{Finding, Name, Overwrite, PAGE, Segment, Unreadable};
-use crate::store::{Gleaning, Merging, Recovered, Step, Stored};
+use crate::store::{Merging, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
 
@@ -61,7 +61,6 @@ pub(crate) enum Task {
     List(Vec<Arc<Segment>>),
     /// Looks up records that a peer lacks.
     Find(Seat, Vec<Step>),
-    Glean(Box<Gleaning>),
 }
 
 pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
@@ -84,7 +83,6 @@ pub(crate) enum Done {
     LookedUp(Result<Stored, Unreadable>),
     Listed(Vec<AccountHash>),
     Found(Seat, Vec<Stored>),
-    Gleaned(Recovered),
 }
 
 /// What one file of this disk has proved to be. Give it to `Files::take`.
@@ -171,7 +169,6 @@ impl<D: Disk> StoreWorker<D> {
             // An unread buffer may have the page that seems lost, and knows only the file's present name.
             Task::Reseal(..) if !mend_what_is_torn(disk, keys, log)? => Done::Merged(None),
             Task::Reseal(it, how) => Done::Merged(it.reseal(disk, keys, how)?.map(Box::new)),
-            Task::Glean(it) => Done::Gleaned(it.run(disk, keys, &HeadRules)),
             Task::Load(bridge) => {
                 mend_what_is_torn(disk, keys, log)?;
                 Done::Loaded(Ledger::reload(log, disk, keys, bridge)?.into())

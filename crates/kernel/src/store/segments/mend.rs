@@ -4,7 +4,7 @@ use std::io;
 
 use super::filter::Filter;
 use super::page::{PAGE, Part, Plain, Span};
-use super::{Name, Row, Segment, Summary};
+use super::{Name, Segment, Summary};
 use crate::base::encode;
 use crate::base::hardware::Disk;
 use crate::governance::keys::Keys;
@@ -20,22 +20,6 @@ impl Segment {
         Some(move |page, sealed: &[u8]| {
             Plain::open(&segment.sealer, segment.summary.part_at(page), sealed).is_some()
         })
-    }
-
-    /// In those of a peer's pages that open.
-    pub(crate) fn each_row_in(
-        keys: &Keys,
-        name: Name,
-        (first, sealed): (u64, &[u8]),
-        mut each: impl FnMut(Row),
-    ) {
-        let Some(sealer) = name.sealer(keys) else {
-            return;
-        };
-        let open = |(sealed, page): (_, u64)| Span::open(&sealer, page.checked_sub(1)?, sealed);
-        for span in sealed.chunks(PAGE).zip(first..u64::MAX).filter_map(open) {
-            span.rows().for_each(&mut each);
-        }
     }
 
     /// Writes a spoiled or unreadable first page anew, from the rows. It holds none itself, and must not cost all the others.

@@ -206,10 +206,6 @@ impl Segment {
         *self.finding.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn is_short(&self) -> bool {
-        matches!(self.finding(), Finding::Read(flaws) if flaws.is_short)
-    }
-
     pub(crate) fn was_found_sound(&self) -> bool {
         matches!(self.finding(), Finding::Read(Flaws { pages: 0, .. }))
     }

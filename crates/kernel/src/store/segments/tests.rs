@@ -263,8 +263,11 @@ fn no_row_is_left_behind_a_segment_that_is_written_or_fetched_over_a_longer_layo
             disk = worker.disk;
         }
         assert!(short.name == long.name && short.summary.pages() + 1 < long.summary.pages());
-        let (mut rows, pages) = (0, &disk.0[short.file()][..]);
-        Segment::each_row_in(keys(), short.name, (0, pages), |_| rows += 1);
+        let (mut rows, sealer) = (0, short.name.sealer(keys()).unwrap());
+        let pages = disk.0[short.file()].chunks(PAGE).skip(1).zip(0..);
+        for span in pages.filter_map(|(sealed, at)| page::Span::open(&sealer, at, sealed)) {
+            rows += span.rows().count();
+        }
         assert_eq!((rows, short.scrub(&disk)), (model.len(), vec![]));
     }
 }

@@ -7,6 +7,7 @@ use crate::consensus::context::Situation;
 use crate::consensus::context::host::{Candidacy, Effect, Lead, Pace, Repairs};
 use crate::consensus::frames::Parcel;
 use crate::fixtures::{MemoryDisk, context};
+use crate::governance::formats::FORMATS;
 use crate::governance::keys::{AccountHash, Keys, Membership, Seed};
 use crate::governance::order::Incarnation;
 use crate::ledger::Ledger;
@@ -16,13 +17,14 @@ use crate::ledger::saving::worker::StoreWorker;
 use crate::store::segments::{Key, PAGE, Partition, Record, Row};
 use crate::vault::tests::start;
 
-/// It says that these peers can fill no gap.
-struct Says(&'static [Seat]);
+/// It says that no peer can fill any gap.
+struct Says;
 
 impl Host for Says {
     fn repairs(&self, _: usize) -> Repairs {
         Repairs {
-            lacking_too: self.0.iter().copied().collect(),
+            missing: 1,
+            unavailable: 1,
             ..Repairs::default()
         }
     }
@@ -53,7 +55,7 @@ impl Host for Says {
 }
 
 /// Of log 0 at box 0 of three.
-fn wholeness(format: u16, cause: Cause, host: Says, linked: &[Seat]) -> Wholeness {
+fn wholeness(format: u16, cause: Cause) -> Wholeness {
     let mut charter = context(3).situation.charter;
     charter.format = format;
     let keys = Arc::new(Keys::new(&Membership {
@@ -83,25 +85,23 @@ fn wholeness(format: u16, cause: Cause, host: Says, linked: &[Seat]) -> Wholenes
 
     let mut start = start(keys.clone(), Position::GENESIS, Default::default());
     start.ledgers[0] = Ledger::load(0, &disk, &keys);
-    let (mut vault, mut worker) = (Vault::new(start, host), StoreWorker::new(disk, keys));
-    vault.cx.situation.linked = linked.iter().copied().collect();
+    let (mut vault, mut worker) = (Vault::new(start, Says), StoreWorker::new(disk, keys));
+    vault.cx.situation.linked = [1, 2].into();
     let mut files = vault.logs[0].files();
     (files.unchecked().into_iter()).for_each(|it| files.take(worker.survey(it)));
     vault.wholeness(0)
 }
 
 #[test]
-fn in_format_5_a_box_takes_its_hosts_word_for_the_holes_of_peers_that_send_no_inventory() {
-    use Wholeness::{Lacking, Level, WholeButForTheLost};
-    for cause in [Cause::Spoiled, Cause::Unconverted, Cause::Short] {
-        assert_eq!(
-            wholeness(5, cause, Says(&[1, 2]), &[1, 2]),
-            WholeButForTheLost
-        );
-        assert!(!wholeness(5, cause, Says(&[1]), &[1, 2]).is_a_copy());
-        assert!(!wholeness(5, cause, Says(&[1, 2]), &[1]).is_a_copy());
-        assert_eq!(wholeness(6, cause, Says(&[1, 2]), &[1, 2]), Lacking);
+fn in_no_format_does_a_box_take_its_hosts_word_for_the_holes_of_silent_peers() {
+    for format in FORMATS.oldest..=FORMATS.newest {
+        for cause in [
+            Cause::Spoiled,
+            Cause::Unconverted,
+            Cause::Short,
+            Cause::Absent,
+        ] {
+            assert_eq!(wholeness(format, cause), Wholeness::Lacking);
+        }
     }
-    // An empty box could otherwise pass for a copy.
-    assert_eq!(wholeness(5, Cause::Absent, Says(&[1, 2]), &[1, 2]), Level);
 }

@@ -135,7 +135,7 @@ async fn a_retirement_halfway_through_an_upgrade_does_not_close_the_vault() {
 #[tokio::test]
 #[ignore = "slow"]
 async fn no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade() {
-    let rig = Rig::with_charter(|it| Charter { format: 5, ..it }).await;
+    let rig = Rig::with_charter(|it| Charter { format: 6, ..it }).await;
     let (others, last) = (&rig.boxes()[..4], &rig.boxes()[4]);
     last.kill();
     for one in others {
@@ -147,15 +147,15 @@ async fn no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade() {
         fleet: in_force.fleet,
         serial: in_force.serial() + 1,
         nonce: 0,
-        change: Provision::Format { format: 6 },
+        change: Provision::Format { format: 7 },
     };
     let switch = sign(switch, &rig.folder().custodians().unwrap());
-    let why = "seats [4] have not shown that they know format 6";
+    let why = "seats [4] have not shown that they know format 7";
     for one in others {
         let refusal = one.admin.amendment(&switch).await.unwrap_err();
         assert_says(&refusal.to_string(), why);
     }
-    let files = signed(&rig, "order", "format --to 6", &FOUNDERS);
+    let files = signed(&rig, "order", "format --to 7", &FOUNDERS);
     assert_fails(&submit(&rig, &files), why);
 
     // Once it has run the new release, it holds nothing up.

@@ -7,7 +7,6 @@
 //! A box may lack older segments all the same, or have yet to read them. The host fetches and reads those, through
 //! [`Files`]. What that has proved is for the kernel alone to say: see `vault/census.rs`.
 
-mod gleanings;
 mod purging;
 #[cfg(test)]
 mod tests;
@@ -15,7 +14,6 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use self::gleanings::Gleanings;
 use self::purging::Purging;
 use crate::base::hardware::Position;
 use crate::base::tuning::{
@@ -51,7 +49,6 @@ pub(crate) struct Storage {
     pub lost: Option<Holes>,
     /// Where the last segment that opened here ends, of those from beyond the ledger.
     last_opened_cut: Position,
-    pub gleanings: Gleanings,
     pub is_merging: bool,
     purging: Purging,
     /// Some box that is catching up waits for the merges that are due.
@@ -270,7 +267,7 @@ impl Files<'_> {
         self.ledger.store.elusive()
     }
 
-    /// Only a ledger that had come so far can have sealed that segment. Release 0.2.0 gives no other proof.
+    /// Only a ledger that had come so far can have sealed that segment. That proof needs no inventory.
     pub(crate) fn last_opened_cut(&self) -> Position {
         self.storage.last_opened_cut
     }

@@ -2,7 +2,6 @@
 
 mod bounds;
 mod fetching;
-mod gleaning;
 mod piecing;
 mod purging;
 
