@@ -6,6 +6,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 ## Lost data, forked logs and wrong answers
 
 - [An erased or changed record was still served](erased-record-is-still-served.md) \*
+- [A ticket outlived a rollback](ticket-outlives-a-rollback.md)
 - [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md) \*
 - [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md) \*
 - [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)

@@ -298,7 +298,7 @@ impl Fleet {
     pub fn first_step(&self, call: &[u8]) -> Step {
         let circumstances = Circumstances {
             now: time_of_day(),
-            era: ERA,
+            opening: self.machines[0].engine.vault.opening(),
             issuers: &MEMBERSHIP.charter.issuers,
             shelf: &self.machines[0].shelf,
         };

@@ -34,7 +34,7 @@ pub use hushvault_chip::{ChipError, lock, tpm::KEEPER_FLAG, tpm::TpmConfig};
 use hushvault_chip::{HeldChip, random};
 pub use hushvault_curves::{State as Curves, state as curves};
 use hushvault_kernel::amendment::{InForce, Tenure};
-use hushvault_kernel::calls::{Call, Circumstances, Ending};
+use hushvault_kernel::calls::{Call, Circumstances, Ending, OpeningId};
 use hushvault_kernel::events::{Inquiry, Unanswered};
 use hushvault_kernel::governance::{Charter, PublicKey};
 use hushvault_kernel::hardware::{Chip, Disk, Recall};
@@ -228,7 +228,7 @@ impl Platform {
             chip: Mutex::new(Some(chip)),
             started: self.started,
             pace: Mutex::default(),
-            known: watch::Sender::new((keys.founding().clone().into(), 0)),
+            known: watch::Sender::new((keys.founding().clone().into(), OpeningId::default())),
             sites: watch::Sender::new(sites.collect()),
             credentials: Credentials {
                 tls: self.tls.clone(),
@@ -253,8 +253,8 @@ pub struct Member {
     /// When the process did.
     started: Instant,
     pace: Mutex<Pace>,
-    /// What is in force, and the era, as the vault last told them.
-    known: watch::Sender<(Arc<InForce>, u32)>,
+    /// What is in force, and the opening, as the vault last told them.
+    known: watch::Sender<(Arc<InForce>, OpeningId)>,
     /// Likewise the site of each box that has a vote, or is to get one.
     sites: watch::Sender<Vec<(Seat, Option<u8>)>>,
 }
@@ -343,8 +343,8 @@ impl Member {
         if !sites().eq(self.sites.borrow().iter().copied()) {
             self.sites.send_replace(sites().collect());
         }
-        self.known.send_if_modified(|(in_force, era)| {
-            *era = vault.era();
+        self.known.send_if_modified(|(in_force, opening)| {
+            *opening = vault.opening();
             let serial = vault.in_force().serial();
             if serial > in_force.serial() {
                 tracing::info!(serial, "the charter is amended");
@@ -443,11 +443,11 @@ impl Member {
 
     /// The time of day is the host's word, since an attacker has every clock. No count depends on it.
     pub fn unseal_all(&self, now: SystemTime, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
-        let ((in_force, era), pace) = (self.known(), *lock(&self.pace));
+        let ((in_force, opening), pace) = (self.known(), *lock(&self.pace));
         let issuers = &in_force.charter.issuers;
         let circumstances = Circumstances {
             now,
-            era,
+            opening,
             issuers,
             shelf: &self.shelf,
         };
@@ -506,7 +506,7 @@ impl Member {
         &self.credentials.keys
     }
 
-    fn known(&self) -> (Arc<InForce>, u32) {
+    fn known(&self) -> (Arc<InForce>, OpeningId) {
         self.known.borrow().clone()
     }
 }

@@ -431,7 +431,7 @@ impl World {
             let issuers = &engine.vault.in_force().charter.issuers;
             let circumstances = Circumstances {
                 now: self.time_of_day(address.machine),
-                era: engine.vault.era(),
+                opening: engine.vault.opening(),
                 issuers,
                 shelf,
             };

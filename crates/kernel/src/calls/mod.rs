@@ -36,6 +36,7 @@ pub use self::answering::Requesting;
 use self::answering::Waiting;
 use self::finish::Finished;
 pub use self::reading::{Extent, Reading};
+pub use self::ticket::OpeningId;
 pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
 use crate::base::hardware::Position;
@@ -48,7 +49,7 @@ use crate::store::Shelf;
 #[derive(Clone, Copy)]
 pub struct Circumstances<'a> {
     pub now: SystemTime,
-    pub era: u32,
+    pub opening: OpeningId,
     pub issuers: &'a Issuers,
     pub shelf: &'a Arc<Shelf>,
 }
@@ -115,7 +116,7 @@ struct Line {
     /// How often it has read its account.
     reads: u8,
     answers: AnswerKey,
-    era: u32,
+    opening: OpeningId,
     /// If the call counts on its token or ticket.
     grant: Option<Grant>,
     funds: Funds,
@@ -159,7 +160,7 @@ impl Call {
                 shelf: circumstances.shelf.clone(),
                 reads: 0,
                 answers,
-                era: circumstances.era,
+                opening: circumstances.opening,
                 grant: None,
                 funds: Funds::Unstated,
                 goes_first: false,
@@ -265,7 +266,7 @@ fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnve
         let (finish, links) = finish.without_links();
         Ok(Content::Finish {
             links,
-            current: ticket.is_current(circumstances),
+            current: ticket.is_current(keys, circumstances),
             ticket,
             finish: Box::new(finish),
         })
@@ -286,7 +287,7 @@ fn check_bearer(
     if !bearer.scope.may_open(open.purpose) {
         return Err(Denial::OutOfScope);
     }
-    let ticket = Ticket::new(circumstances, keys.hash(&open.account), &bearer);
+    let ticket = Ticket::new(keys, circumstances, &bearer);
     let asked = (bearer.account, open.purpose);
     Ok(Content::Open(ticket, asked, bearer.valid.end))
 }

@@ -25,6 +25,7 @@ use crate::calls::requests::{Operation, Read, Trying};
 use crate::consensus::context::{Decision, Outcome};
 use crate::fixtures::context;
 use crate::governance::keys::{AccountHash, Membership, Seed};
+use crate::governance::order::OrderId;
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::ledger::record::Record;
@@ -45,6 +46,7 @@ struct Scene {
     shelf: Arc<Shelf>,
     now: SystemTime,
     era: u32,
+    ballot: Option<OrderId>,
     /// If the machine's always comes out the same.
     entropy: Option<[u8; 32]>,
     /// If they are not the founders'.
@@ -132,9 +134,15 @@ impl Scene {
             shelf,
             now: UNIX_EPOCH + Duration::from_secs(1 << 40),
             era: u32::MAX - 1,
+            ballot: Some(OrderId([1; _])),
             entropy: None,
             issuers: None,
         }
+    }
+
+    fn opening_id(&self, reopenings: u32) -> OpeningId {
+        let (era, ballot) = (self.era + reopenings, self.ballot);
+        OpeningId { era, ballot }
     }
 
     fn binding(&self) -> Binding {
@@ -180,7 +188,7 @@ impl Scene {
         let issuers = (self.issuers.as_ref()).unwrap_or(&self.keys.founding().charter.issuers);
         let circumstances = Circumstances {
             now: self.now,
-            era: self.era,
+            opening: self.opening_id(0),
             issuers,
             shelf: &self.shelf,
         };
@@ -583,6 +591,15 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
     let reset_id = scene.keys.reset(scene.keys.hash(&ana()), &ResetId([1; _]));
     for later in [
         Scene {
+            ballot: Some(OrderId([2; _])),
+            ..Scene::new()
+        },
+        // A rollback to before format 7.
+        Scene {
+            ballot: None,
+            ..Scene::new()
+        },
+        Scene {
             era: scene.era + 1,
             ..Scene::new()
         },
@@ -616,7 +633,7 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
     let ranks = [(0, 0), (0, 1), (600, 0)].map(|(seconds, reopenings)| {
         let circumstances = Circumstances {
             now: scene.now + Duration::from_secs(seconds),
-            era: scene.era + reopenings,
+            opening: scene.opening_id(reopenings),
             issuers: &scene.keys.founding().charter.issuers,
             shelf: &scene.shelf,
         };
@@ -637,10 +654,10 @@ fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_fl
     let picked =
         tokens.filter(|it| issuers.verify(it, &fleet, now).unwrap().fingerprint.0[0] % 32 == 0);
     let ranks = picked.take(10).map(|token| {
-        let (open, era) = (scene.seal(ana(), token, Purpose::Exchange), scene.era);
+        let open = scene.seal(ana(), token, Purpose::Exchange);
         let circumstances = Circumstances {
             now,
-            era,
+            opening: scene.opening_id(0),
             issuers,
             shelf: &scene.shelf,
         };

@@ -18,9 +18,25 @@ use crate::base::encode;
 use crate::base::tuning::TICKET_LIFETIME;
 use crate::calls::requests::Grant;
 use crate::governance::keys::{AccountHash, Keys};
+use crate::governance::order::OrderId;
 use crate::ledger::dates::Date;
 use crate::ledger::funds::Funds;
 use crate::ledger::rows::TicketHead;
+
+/// One opening of the vault. A rollback hands out versions and positions again, so they mean something only within one.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct OpeningId {
+    pub(crate) era: u32,
+    /// From format 7 on. Stand-ins that are put back hand out an era again too.
+    pub(crate) ballot: Option<OrderId>,
+}
+
+impl OpeningId {
+    /// The hash is keyed and the ticket is sealed. So a host, which can choose among many ballots, cannot seek two alike.
+    fn short_ballot(self, keys: &Keys) -> Option<[u8; 5]> {
+        self.ballot.map(|it| keys.short_name(&it.0))
+    }
+}
 
 /// Sealed under a key of this fleet alone.
 #[derive(Serialize, Deserialize)]
@@ -40,14 +56,17 @@ pub(crate) struct Ticket {
     pub precedence: Precedence,
     /// The account's, if that fits. Otherwise it is empty, and the box that finishes reads the disk.
     pub head: TicketHead,
-    /// A ticket of format 5 ends before this, and its key follows from its bytes.
-    #[serde(skip_serializing_if = "Funds::is_unstated")]
+    /// A ticket of format 5 ends before this.
     #[serde(deserialize_with = "if_there")]
     pub funds: Funds,
+    /// One of format 6 ends before this.
+    #[serde(deserialize_with = "if_there")]
+    ballot: Option<[u8; 5]>,
 }
 
-fn if_there<'a, D: Deserializer<'a>>(from: D) -> Result<Funds, D::Error> {
-    Ok(Funds::deserialize(from).unwrap_or_default())
+/// What is not there reads as the padding does: a default is one byte of zero.
+fn if_there<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// What makes a ticket's key a new one.
@@ -92,40 +111,47 @@ pub(crate) struct Opened {
 
 impl Ticket {
     pub fn new(
-        Circumstances { now, era, .. }: Circumstances,
-        account: AccountHash,
+        keys: &Keys,
+        Circumstances { now, opening, .. }: Circumstances,
         bearer: &Bearer,
     ) -> Self {
         let expiry = seconds(now + TICKET_LIFETIME);
         Self {
-            era,
+            era: opening.era,
             expiry,
             age: expiry.saturating_sub(bearer.valid.start),
             issuer: bearer.issuer,
-            account,
+            account: keys.hash(&bearer.account),
             token: bearer.fingerprint,
             scope: bearer.scope,
             subject: Subject::None,
             precedence: Precedence::None,
             head: TicketHead::default(),
             funds: Funds::Unstated,
+            ballot: opening.short_ballot(keys),
         }
     }
 
     pub fn issue(mut self, keys: &Keys, check: Option<PepperCheck>) -> Box<envelope::Ticket> {
-        let mut contents = Zeroizing::new(encode(&self));
-        if contents.len() > TICKET_ROOM {
+        if Zeroizing::new(encode(&self)).len() > TICKET_ROOM {
             self.head = TicketHead::default();
-            contents = Zeroizing::new(encode(&self));
         }
-        let key = keys.ticket_key(&contents);
-        keys.envelopes.issue(&self, key, check, 0).into()
+        keys.envelopes.issue(&self, self.key(keys), check, 0).into()
+    }
+
+    /// It follows from the ticket's bytes, as far as its format has them.
+    fn key(&self, keys: &Keys) -> TicketKey {
+        let contents = Zeroizing::new(encode(self));
+        let absent = match (self.funds, self.ballot) {
+            (_, Some(_)) => 0,
+            (Funds::Unstated, None) => 2,
+            (_, None) => 1,
+        };
+        keys.ticket_key(&contents[..contents.len() - absent])
     }
 
     pub fn open(keys: &Keys, envelope: FinishEnvelope) -> Option<(Self, Unsealed<Finish>)> {
-        let key_of =
-            |ticket: &Self| -> TicketKey { keys.ticket_key(&Zeroizing::new(encode(ticket))) };
-        keys.envelopes.finish(envelope, key_of)
+        keys.envelopes.finish(envelope, |it: &Self| it.key(keys))
     }
 
     pub fn take_record(&mut self) -> Option<Box<Opened>> {
@@ -156,8 +182,10 @@ impl Ticket {
         }
     }
 
-    pub fn is_current(&self, at: Circumstances) -> bool {
-        self.era == at.era && !self.has_expired(at.now) && at.issuers.includes(self.issuer)
+    pub fn is_current(&self, keys: &Keys, at: Circumstances) -> bool {
+        (self.era, self.ballot) == (at.opening.era, at.opening.short_ballot(keys))
+            && !self.has_expired(at.now)
+            && at.issuers.includes(self.issuer)
     }
 
     pub fn grant(&self) -> Grant {

@@ -26,12 +26,6 @@ pub(crate) enum Funds {
     Lacking { for_a_record: bool, to_erase: bool },
 }
 
-impl Funds {
-    pub fn is_unstated(&self) -> bool {
-        *self == Self::Unstated
-    }
-}
-
 impl Ledger {
     fn round(&self) -> Round {
         (self.in_force.serial()).wrapping_add(self.standing.totals.refilled_deletions as u32)

@@ -30,6 +30,7 @@ pub use self::welcoming::Unwelcome;
 use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, LISTENING_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
+use crate::calls::OpeningId;
 use crate::calls::events::{Excerpt, Inquiry, Unanswered};
 use crate::calls::requests::{Closing, Forgetting, Refilling, Request, Requests};
 use crate::consensus::context::host::{Effect, Host};
@@ -39,6 +40,7 @@ use crate::consensus::journal::{Found, JournalDone};
 use crate::consensus::raft::{Joiners, Reach, Touch};
 use crate::consensus::replica::{Logs, Replica, Rulings};
 use crate::governance::amendment::{CharterCommand, Tenure};
+use crate::governance::formats::AFTER_0_3_0;
 use crate::governance::keys::Keys;
 use crate::governance::operator::{Notice, Stall, Status};
 use crate::governance::order::{Incarnation, Roster};
@@ -183,7 +185,7 @@ impl<H: Host> Vault<H> {
                 // An earlier request's attempt may still commit, and its match must not pass to this one.
                 assert!(id > self.last_request, "a request's id is never reused");
                 self.last_request = id;
-                if self.takes_requests() && request.era.is_none_or(|era| era == self.era) {
+                if self.takes_requests() && request.opening.is_none_or(|it| it == self.opening()) {
                     (self.requests).request(&mut self.cx, &mut self.logs, id, request)
                 } else {
                     request.end(&mut self.cx, id, Decision::Hint(Hint::NoMajority))
@@ -288,6 +290,15 @@ impl<H: Host> Vault<H> {
 
     pub fn era(&self) -> u32 {
         self.era
+    }
+
+    /// While the box takes requests, only a new era or the switch to format 7 changes this. A new era ends them all.
+    pub fn opening(&self) -> OpeningId {
+        let is_named = self.in_force().format >= AFTER_0_3_0;
+        OpeningId {
+            era: self.era,
+            ballot: is_named.then(|| self.logs[0].consensus.ballot()),
+        }
     }
 
     pub fn has_halted(&self) -> bool {

@@ -11,7 +11,7 @@ use hushvault_box::policy::{self, Effect, Engine, Policy};
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
+use hushvault_kernel::calls::{Call, Circumstances, OpeningId, Reading, Requesting, Step};
 use hushvault_kernel::governance::{Charter, SeatHolder};
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
@@ -169,8 +169,8 @@ impl Fleet {
         self.run_to(seconds(10));
     }
 
-    pub fn era(&self) -> u32 {
-        self.members[CALLED].engine.vault.era()
+    pub fn opening(&self) -> OpeningId {
+        self.members[CALLED].engine.vault.opening()
     }
 
     pub fn shelf(&self) -> &Arc<Shelf> {
@@ -222,7 +222,7 @@ impl Fleet {
         let issuers = &vault.in_force().charter.issuers;
         let circumstances = Circumstances {
             now: TIME_OF_DAY,
-            era: self.era(),
+            opening: self.opening(),
             issuers,
             shelf: &self.members[CALLED].shelf,
         };

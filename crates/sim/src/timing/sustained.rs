@@ -34,7 +34,7 @@ pub fn measure_sustained(seeds: Range<u64>, blinding: Blinding) -> (String, bool
         let (keys, issuers) = (&fleet.keys, &Issuers::from(&fleet.issuer));
         let circumstances = Circumstances {
             now: TIME_OF_DAY,
-            era: fleet.era(),
+            opening: fleet.opening(),
             issuers,
             shelf: fleet.shelf(),
         };

@@ -56,6 +56,7 @@ pub use self::trying::Trying;
 use crate::base::hardware::Position;
 use crate::base::tuning::PATIENCE_TICKS;
 use crate::base::{LOGS, RequestId};
+use crate::calls::OpeningId;
 use crate::consensus::context::host::Effect;
 use crate::consensus::context::{Context, Decision, Receipt};
 use crate::consensus::raft::Reach;
@@ -78,7 +79,7 @@ pub struct Request {
     pub(crate) operation: Operation,
     pub(crate) receipt: Receipt,
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
-    pub(crate) era: Option<u32>,
+    pub(crate) opening: Option<OpeningId>,
     pub(crate) grant: Option<Grant>,
     /// As its ticket has them.
     pub(crate) funds: Funds,
@@ -105,7 +106,7 @@ impl Request {
             stored: Arc::new(stored),
             operation,
             receipt: receipt.clone(),
-            era: None,
+            opening: None,
             grant: None,
             funds: Funds::Unstated,
             goes_first: false,

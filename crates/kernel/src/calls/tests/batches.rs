@@ -10,7 +10,7 @@ impl Scene {
     fn deliver_all(&self, calls: &[&[u8]]) -> Vec<Step> {
         let circumstances = Circumstances {
             now: self.now,
-            era: self.era,
+            opening: self.opening_id(0),
             issuers: &self.keys.founding().charter.issuers,
             shelf: &self.shelf,
         };

@@ -77,7 +77,7 @@ impl Aged {
 }
 
 #[test]
-fn a_finish_reads_nothing_after_four_wrong_tries_and_otherwise_one_extent_whatever_its_password() {
+fn a_finish_reads_nothing_after_three_wrong_tries_and_otherwise_one_extent_whatever_its_password() {
     for wrong_tries in 0..10 {
         let aged = Aged::new(wrong_tries);
         let opened = aged.open();
@@ -89,7 +89,7 @@ fn a_finish_reads_nothing_after_four_wrong_tries_and_otherwise_one_extent_whatev
         });
         assert_eq!(
             (right.len(), &right),
-            (usize::from(wrong_tries > 4), &wrong)
+            (usize::from(wrong_tries > 3), &wrong)
         );
     }
 }

@@ -69,6 +69,10 @@ impl OneBox {
     }
 
     fn founded(era: u32, tuning: Tuning, choose: fn(&mut Charter)) -> Self {
+        Self::started([era as u8; 32], era, tuning, choose)
+    }
+
+    fn started(entropy: [u8; 32], era: u32, tuning: Tuning, choose: fn(&mut Charter)) -> Self {
         let key = PublicKey(signer().verifying_key().to_bytes());
         let mut charter = context(1).situation.charter;
         choose(&mut charter);
@@ -90,7 +94,7 @@ impl OneBox {
         let start = Start {
             keys: keys.clone(),
             tenure,
-            entropy: [era as u8; 32],
+            entropy,
             clock: Box::new(move || hands.get()),
             tuning,
             found,
@@ -126,6 +130,7 @@ impl OneBox {
         };
         one.run();
         assert!(one.engine.vault.takes_requests());
+        one.scene.ballot = one.engine.vault.opening().ballot;
         one
     }
 
@@ -195,9 +200,20 @@ impl OneBox {
         };
         opened.ticket.seal(&Finish::Try(message), rand::random())
     }
+
+    /// The host judges the erasure by the abandoned opening, and then by this one.
+    fn assert_it_outlasts(&mut self, erasure: &SealedCall, abandoned: &Scene) {
+        let own = (self.scene.era, self.scene.ballot);
+        (self.scene.era, self.scene.ballot) = (abandoned.era, abandoned.ballot);
+        assert!(self.call(erasure).is_none());
+        (self.scene.era, self.scene.ballot) = own;
+        assert!(matches!(self.call(erasure), Some(Answer::Again)));
+        let status = self.call(&self.scene.opening(Purpose::Status));
+        assert!(matches!(status, Some(Answer::Active { .. })), "{status:?}");
+    }
 }
 
-/// The host names the era in which a ticket is judged, by not calling `Member::follow`.
+/// The host names the opening in which a ticket is judged, by not calling `Member::follow`.
 #[test]
 fn a_ticket_of_an_abandoned_history_erases_nothing_that_was_enrolled_after_the_rollback() {
     let mut abandoned = OneBox::opened_in(1);
@@ -207,12 +223,37 @@ fn a_ticket_of_an_abandoned_history_erases_nothing_that_was_enrolled_after_the_r
 
     let mut reopened = OneBox::opened_in(2);
     reopened.enroll(2);
-    reopened.scene.era = 1;
-    reopened.call(&kept);
+    reopened.assert_it_outlasts(&kept, &abandoned.scene);
+}
 
-    reopened.scene.era = 2;
-    let status = reopened.call(&reopened.scene.opening(Purpose::Status));
-    assert!(matches!(status, Some(Answer::Active { .. })), "{status:?}");
+/// See `journal/bugs/ticket-outlives-a-rollback.md`.
+#[test]
+fn nor_does_it_if_stand_ins_were_put_back_and_opened_the_same_era_again() {
+    let opened = |start| OneBox::started([start; 32], 1, Tuning::default(), |_| {});
+    let (mut abandoned, mut reopened) = (opened(1), opened(2));
+    abandoned.enroll(1);
+    let kept = abandoned.erasing(1);
+    reopened.enroll(2);
+    reopened.assert_it_outlasts(&kept, &abandoned.scene);
+}
+
+#[test]
+fn nor_does_one_from_before_the_switch_to_format_7() {
+    let mut reopened = OneBox::opened_in(1);
+    reopened.enroll(2);
+    let abandoned = Scene {
+        keys: reopened.scene.keys.clone(),
+        era: 1,
+        ballot: None,
+        ..Scene::new()
+    };
+    let opened = abandoned.open(&abandoned.opening(Purpose::Exchange), 1, 1);
+    let message = Try {
+        aim: Aim::Erase,
+        ..abandoned.message(&opened, &typed(1))
+    };
+    let kept = opened.ticket.seal(&Finish::Try(message), rand::random());
+    reopened.assert_it_outlasts(&kept, &abandoned);
 }
 
 #[test]

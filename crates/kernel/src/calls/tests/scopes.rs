@@ -164,7 +164,7 @@ fn a_token_for_the_status_gets_no_ticket_and_no_tries_fate() {
 
 /// Otherwise such an account's `finish` would read the disk.
 #[test]
-fn beside_the_scope_a_ticket_has_room_for_a_head_with_four_wrong_tries_after_ten_years() {
+fn beside_the_scope_a_ticket_has_room_for_a_head_with_three_wrong_tries_after_ten_years() {
     let now = UNIX_EPOCH + Duration::from_secs(1 << 31);
     let scene = Scene {
         now,
@@ -178,7 +178,7 @@ fn beside_the_scope_a_ticket_has_room_for_a_head_with_four_wrong_tries_after_ten
     };
     let (ticket, _) = Ticket::open(&scene.keys, envelope).unwrap();
     let rest = encode(&ticket).len() - encode(&TicketHead::default()).len();
-    assert!(rest + encode(&(30_000_000_000_u64, vec![0_u8; 35])).len() <= envelope::TICKET_ROOM);
+    assert!(rest + encode(&(30_000_000_000_u64, vec![0_u8; 27])).len() <= envelope::TICKET_ROOM);
 }
 
 #[test]

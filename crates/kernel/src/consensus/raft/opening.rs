@@ -98,6 +98,11 @@ impl Opening {
 }
 
 impl Consensus {
+    /// The one that opened this era. It is all zeros until this box has opened the log, or heard from Raft.
+    pub fn ballot(&self) -> OrderId {
+        self.node.order
+    }
+
     /// For a frame of this era. Only stand-ins that were put back can have opened it twice.
     pub fn is_of_a_rival_opening(&self, frame: &RaftFrame) -> bool {
         ![OrderId([0; _]), frame.order].contains(&self.node.order)

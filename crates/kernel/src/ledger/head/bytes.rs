@@ -1,4 +1,4 @@
-//! A head as rows, commands and tickets hold it. With four wrong tries and no change it takes 35 bytes, and fits a ticket.
+//! A head as rows, commands and tickets hold it. With three wrong tries and no change it takes 27 bytes, and fits a ticket.
 //!
 //! | bytes | |
 //! |---|---|
