@@ -173,6 +173,21 @@ impl Block {
         })
     }
 
+    /// Writes its parity again if that is spoiled. It has pages of its own, so a power cut cannot harm the block.
+    pub fn mend_parity(&self, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
+        let Some(Overwrite { file, sealed, .. }) = self.overwrite(keys) else {
+            return Ok(());
+        };
+        let (offset, len) = parity::extent(Self::len(self.name));
+        // A file with no parity is left so, since the disk may have no room.
+        let stored = disk.read(&file, offset as u64, len);
+        if stored.is_ok_and(|it| it.is_empty() || it == sealed[offset..]) {
+            return Ok(());
+        }
+        disk.write(&file, offset as u64, &sealed[offset..])?;
+        disk.sync(&file)
+    }
+
     /// Writes a peer's copy, if it opens. This disk's may only have failed to be read, and be the last good one.
     pub fn adopt(disk: &mut impl Disk, keys: &Keys, name: Name, sealed: Vec<u8>) -> io::Result<()> {
         match Self::unseal(keys, name, &sealed) {

@@ -261,8 +261,12 @@ impl<D: Disk> StoreWorker<D> {
     }
 
     /// A survey, after which a first page that the disk cannot read is written anew. No peer can take the file without.
+    /// So is a block's parity, if that is spoiled.
     pub fn scrub(&mut self, name: Name) -> io::Result<Survey> {
         let survey = self.survey(name);
+        if let Some(Content::Block(opened)) = &survey.content {
+            opened.block.mend_parity(&mut self.disk, &self.keys)?;
+        }
         if survey.finding != Finding::Failed || name.partition.is_none() {
             return Ok(survey);
         }

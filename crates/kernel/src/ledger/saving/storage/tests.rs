@@ -443,6 +443,21 @@ fn one_spoiled_page_in_each_block_loses_nothing() {
 }
 
 #[test]
+fn the_scrub_writes_a_blocks_spoiled_parity_again() {
+    let mut copy = Copy::of_scale(5, 64);
+    copy.serve(200);
+    let blocks = Vec::from_iter(copy.files().blocks());
+    assert!(!blocks.is_empty());
+    for name in blocks {
+        let file = copy.worker.disk.file(&name.to_string());
+        let sound = file.clone();
+        file[(name.size as usize).next_multiple_of(PAGE)..].fill(7);
+        assert!(copy.worker.scrub(name).unwrap().damaged_pages().is_empty());
+        assert!(*copy.worker.disk.file(&name.to_string()) == sound);
+    }
+}
+
+#[test]
 fn a_spoiled_first_page_is_written_anew_from_the_rows() {
     let mut copy = Copy::new(5);
     copy.serve(300);
