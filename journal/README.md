@@ -47,6 +47,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Segment files](segments.md): accounts on the disk, in pages that prove absence
 - [When a box counts as a copy](wholeness.md): one state for votes, readiness and seats, and what proves that a page is lost
 - [Purging erased records](purging.md): within ten minutes, without rewriting the disk
+- [Noticing that two ledgers differ](comparing-ledgers.md)
 - [The store](the-store.md): one rule for restarts, rebuilds and repair, and why holes went
 - [Converting a disk of release 0.1.0](converting-a-disk.md), without ruling on what may not be committed
 - [Epoch keys](epoch-keys.md): kept only in chips, and erased only when a box's own disk can do without

@@ -129,6 +129,15 @@ tests:
       - {expr: *firing, eval_time: 1m, exp_samples: []}
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="AccountsDisputed"}', value: 1}]}
 
+  - name: two ledgers differ, until one box is rebuilt
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_notices_total{instance="a", kind="ledgers_differ"}', values: _ _ 1 3 5 5x15}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 3m, exp_samples: [{labels: '{alertname="LedgersDiffer"}', value: 1}]}
+      - {expr: *firing, eval_time: 16m, exp_samples: []}
+
   - name: merges fall behind, and catch up
     interval: 1m
     input_series:

@@ -117,6 +117,13 @@ groups:
           summary: Some accounts have rows that contradict each other, and are refused. Keep the disks.
           runbook: docs/runbook.md#too-few-copies
 
+      - alert: LedgersDiffer
+        expr: sum(increase(hushvault_notices_total{kind="ledgers_differ"}[10m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Two boxes have applied the same entries with different results. Keep the disks, and run `hushvault fleet status`.
+          runbook: docs/runbook.md#ledgers-that-differ
+
       - alert: RestartGettingSlow
         expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 3e9
         labels: {severity: ticket}

@@ -15,7 +15,7 @@ use hushvault_protocol::fleet::FleetFile;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show each box's seat, lag and leadership, and how many more may be lost. Fails if the vault is closed.
+    /// Show each box's seat, lag and leadership, and how many more may be lost. Fails if the vault is closed, or two ledgers differ.
     Status {
         #[command(flatten)]
         boxes: Boxes,
@@ -90,7 +90,8 @@ async fn status(boxes: &Boxes, json: bool, must_be_settled: bool) -> Result<Exit
     );
     let is_settled =
         standing.changing.is_none() && standing.rotation.is_some_and(|it| it.is_over());
-    Ok(if standing.serves && (is_settled || !must_be_settled) {
+    let is_sound = standing.serves && standing.differences.is_empty();
+    Ok(if is_sound && (is_settled || !must_be_settled) {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE

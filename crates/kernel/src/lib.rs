@@ -61,7 +61,7 @@ pub use consensus::journal::{Found, Journal, JournalDone, JournalJob};
 use fixtures::{kernel, policy};
 pub use governance::ballot::vouch;
 pub use governance::operator::{
-    EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, Wholeness, are_connected,
+    Digests, EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, Wholeness, are_connected,
 };
 pub use governance::{amendment, budget, edition, epochs, formats, keys, order, releases, seating};
 pub use ledger::Ledger;

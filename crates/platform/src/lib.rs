@@ -67,10 +67,10 @@ pub use self::versions::{Known, Mismatch, Program};
 pub mod kernel {
     pub use hushvault_kernel::migrate::is_released_file;
     pub use hushvault_kernel::{
-        Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice, Outcome,
-        Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker, Survey,
-        Tuning, Unwelcome, Vault, Wire, amendment, budget, formats, governance, hardware, host,
-        order, seating, tuning,
+        Digests, Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice,
+        Outcome, Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker,
+        Survey, Tuning, Unwelcome, Vault, Wire, amendment, budget, formats, governance, hardware,
+        host, order, seating, tuning,
     };
 
     pub mod segments {

@@ -344,9 +344,10 @@ impl World {
                 self.reach(Moment::StoreJob, index);
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
-            Effect::Notice(notice @ policy::Notice::Vault(Notice::BadFrame(_)))
-                if !self.plan.hostile =>
-            {
+            Effect::Notice(
+                notice @ (policy::Notice::Vault(Notice::BadFrame(_))
+                | policy::Notice::LedgersDiffer { .. }),
+            ) if !self.plan.hostile => {
                 return Err(format!("box {index}: {notice}"));
             }
             // Nobody here floods, so admission needs no memory of tokens.

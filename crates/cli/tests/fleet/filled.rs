@@ -16,13 +16,13 @@ use crate::rig::{PATIENCE, PROGRAM, assert_fails, eventually, hushvault, run, su
 pub const WORKLOAD: &str =
     "seed = 1\naccounts = 200\nphase = [{ name = 'a', seconds = 1, recoveries = 20 }]";
 
-fn within(dir: &TempDir, arguments: &str) -> Command {
+pub fn within(dir: &TempDir, arguments: &str) -> Command {
     let mut command = hushvault(arguments.split(' '));
     command.current_dir(dir);
     command
 }
 
-fn filled(accounts: u32) -> TempDir {
+pub fn laid_out() -> TempDir {
     let dir = TempDir::new().unwrap();
     fs::write(dir.path().join("workload.toml"), WORKLOAD).unwrap();
     succeed(
@@ -32,6 +32,11 @@ fn filled(accounts: u32) -> TempDir {
         ),
         "",
     );
+    dir
+}
+
+fn filled(accounts: u32) -> TempDir {
+    let dir = laid_out();
     succeed(
         &mut within(
             &dir,

@@ -33,6 +33,7 @@ mod running_box;
 mod scopes;
 mod small;
 mod soak;
+mod split_ledgers;
 mod ssh;
 mod successor;
 mod terminal;

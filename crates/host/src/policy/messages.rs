@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::costs::{Cost, Costs};
-use crate::kernel::Seat;
 use crate::kernel::hardware::Position;
+use crate::kernel::{Digests, Seat};
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -56,6 +56,8 @@ pub enum LogMessage {
     Busy(Pages),
     /// The sender misses its leader, and its log ends here.
     Leaderless(Position),
+    /// From format 7 on.
+    Digests(Digests),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

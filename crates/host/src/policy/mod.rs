@@ -11,11 +11,13 @@
 //! | `costs` | how well a box would lead |
 //! | `leaders`, `candidates` | who should lead, and who stands for election first |
 //! | `upkeep` | fetching, repair and the scrub |
+//! | `comparing` | whether two boxes' ledgers differ |
 //! | `engine` | ties the policy to a vault: events in, effects out |
 
 pub mod admission;
 mod beat;
 mod candidates;
+mod comparing;
 mod context;
 mod costs;
 mod engine;
@@ -37,6 +39,7 @@ use std::time::Duration;
 
 use self::beat::Beat;
 use self::candidates::Candidates;
+use self::comparing::Comparing;
 pub use self::context::Effect;
 use self::context::{Duty, Shared};
 pub use self::costs::Cost;
@@ -69,6 +72,7 @@ pub struct Policy {
 
 struct LogPolicy {
     candidates: Candidates,
+    comparing: Comparing,
     leaders: Leaders,
     pacing: Pacing,
     routes: Routes,
@@ -88,6 +92,7 @@ impl Policy {
         self.relay = Relay::new(at);
         self.logs.push(LogPolicy {
             candidates: Candidates::default(),
+            comparing: Comparing::default(),
             leaders: Leaders::new(at, files.log()),
             pacing: Pacing::default(),
             routes: Routes::new(at),
@@ -127,6 +132,7 @@ impl Policy {
         let (cx, log) = (&mut self.shared.at(at), &mut self.logs[files.log()]);
         match message {
             Message::Log(_, LogMessage::Leaderless(end)) => log.candidates.heard(cx, from, end),
+            Message::Log(_, LogMessage::Digests(its)) => log.comparing.hear(cx, &files, from, &its),
             Message::Log(_, message) => log.upkeep.receive(cx, files, from, message),
             Message::Links(report) => cx.shared.links.hear(at.now, from, report),
             Message::AskPhase { asked_us } => self.beat.tell(cx, from, asked_us),
@@ -277,7 +283,9 @@ impl Host for Policy {
 
     fn tick_files(&mut self, at: &Situation, files: Files) {
         let cx = &mut self.shared.at(at);
-        self.logs[files.log()].upkeep.tick(cx, files);
+        let log = &mut self.logs[files.log()];
+        log.comparing.tick(cx, &files);
+        log.upkeep.tick(cx, files);
     }
 
     fn repairs(&self, log: usize) -> Repairs {

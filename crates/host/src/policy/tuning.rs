@@ -31,6 +31,13 @@ pub const LAG_ENTRIES: u64 = 256;
 /// follower that was cut off.
 pub const STALL_TICKS: u32 = 25;
 
+// Comparing ledgers.
+
+/// Between two peers that are shown a log's digests. So each pair of 45 boxes compares within 90 s.
+pub const COMPARE_TICKS: u32 = 100;
+/// Between two notices that a log's digests differ.
+pub const COMPLAIN_TICKS: u32 = 1500;
+
 // Links.
 
 /// Between two reports to each peer.

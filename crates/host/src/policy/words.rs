@@ -22,6 +22,11 @@ pub enum Notice {
         /// Of the partition.
         number: usize,
     },
+    LedgersDiffer {
+        log: usize,
+        peer: Seat,
+        index: u64,
+    },
     Rebuilding {
         log: usize,
         megabytes: u64,
@@ -78,6 +83,9 @@ impl fmt::Display for Notice {
             ),
             Self::RecordsUnavailable { log, number } => format!(
                 "no box has supplied all of partition {number} of log {log}, so some records have too few copies or none; empty no disk, and bring back every box that is away"
+            ),
+            Self::LedgersDiffer { log, peer, index } => format!(
+                "this box and box {peer} have different ledgers of log {log} at entry {index}; keep both disks, and run `hushvault fleet status`"
             ),
             Self::Rebuilding { log, megabytes, seconds } => format!(
                 "log {log} lacks {megabytes} MB of blocks and segments, and needs about {seconds} s more"

@@ -68,6 +68,7 @@ use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::governance::amendment::InForce;
 use crate::governance::keys::{AccountHash, Keys};
+use crate::governance::operator::Digests;
 use crate::store::{Sizes, Store};
 
 /// One log's accounts.
@@ -95,6 +96,7 @@ pub struct Ledger {
     // No ruling depends on the rest.
     /// How many chips had left the fleet when custodians last ordered a rotation.
     disks_given_up: usize,
+    samples: Digests,
     last_tallies: LastTallies,
     feed: Feed,
     /// Accounts with an [`untold`] write, each with an entry at or after its beginning.
@@ -157,6 +159,7 @@ impl Ledger {
             open_to_all: 0,
             epoch: Epoch::FOUNDING,
             batch: Circumstances::default(),
+            samples: Digests::default(),
             last_tallies: LastTallies::default(),
             feed: Feed::default(),
             untold: BTreeMap::new(),

@@ -194,6 +194,7 @@ mod tests {
             format: None,
             accounts: None,
             parked: None,
+            differences: Vec::new(),
             changing: None,
             rotation: None,
             majority: 3,

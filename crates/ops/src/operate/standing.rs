@@ -13,6 +13,7 @@ use hushvault_kernel::{LOGS, LogStatus, Seat, Stall, Status, Wholeness};
 use hushvault_platform::Program;
 use serde::Serialize;
 
+use super::Difference;
 use crate::admin::{Admin, AdminError, Admins};
 use crate::ceremony::{Progress, Rotation, era_to_follow, latest_in_force};
 
@@ -47,6 +48,8 @@ pub struct Standing {
     pub changing: Option<Progress>,
     /// By the box that knows most.
     pub rotation: Option<Rotation>,
+    /// Only a bug or a faulty machine can cause any.
+    pub differences: Vec<Difference>,
     /// By seat, and so with vacant ones.
     pub boxes: Vec<BoxStanding>,
 }
@@ -237,6 +240,7 @@ impl Operator {
             format: latest.map(|it| it.format),
             accounts: total(|log| log.accounts),
             parked: total(|log| log.parked),
+            differences: Difference::among(statuses().collect()),
             boxes,
         }
     }
@@ -541,6 +545,6 @@ impl fmt::Display for Standing {
                 "\nBoxes that halt have no vote to lose. Mend what they report, and then restart them.",
             )?;
         }
-        Ok(())
+        (self.differences.iter()).try_for_each(|it| write!(f, "\n{it}"))
     }
 }

@@ -460,6 +460,7 @@ impl Replica {
             spent: totals.spent,
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
+            digests: self.ledger.digests(),
             proposals: self.proposer.totals,
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Wholeness;
+use super::{Digests, Wholeness};
 use crate::base::hardware::{Marks, Position, Recall};
 use crate::base::{LOGS, Seat};
 use crate::governance::amendment::{InForce, Tenure};
@@ -166,6 +166,8 @@ pub struct LogStatus {
     pub objection: Option<RefusedCopy>,
     /// A digest of the whole ledger, with the index that it is complete through. Boxes must agree on it.
     pub ledger_digest: (u64, u64),
+    #[serde(default)]
+    pub digests: Digests,
     /// Only for this box's metrics.
     #[serde(skip)]
     pub proposals: Proposals,

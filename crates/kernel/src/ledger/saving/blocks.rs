@@ -11,7 +11,7 @@ use super::chain::{Block, Opened, Restates};
 use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
-use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::governance::keys::Keys;
 use crate::ledger::charter_commands::Enacted;
 use crate::ledger::head::HeadRules;
@@ -51,7 +51,7 @@ impl Notes {
 pub(crate) struct Progress {
     pub schedule: Schedule,
     blocks: u64,
-    /// Of all this era's changes, so that operators can compare boxes.
+    /// Of all changes, so that operators can compare boxes.
     digest: u64,
 }
 
@@ -89,7 +89,11 @@ impl Ledger {
             // Boxes that were converted from an earlier release at different entries are alike from here on.
             let is_converted = self.awaits_takeover();
             self.progress.schedule.begin_era(&self.sizes, is_converted);
-            (self.progress.blocks, self.progress.digest) = (0, 0);
+            self.progress.blocks = 0;
+            // From format 7 on, a reopening hides no difference between two boxes.
+            if self.in_force.format < AFTER_0_3_0 {
+                self.progress.digest = 0;
+            }
         }
         self.feed.begin_entry(self.tip.through, at);
         self.tip.advance(at);
@@ -151,6 +155,7 @@ impl Ledger {
             self.write_open_block();
             self.close_block();
         }
+        self.sample_digest();
     }
 
     pub(crate) fn has_just_enacted(&self) -> bool {

@@ -5,6 +5,7 @@
 
 pub(super) mod blocks;
 pub(crate) mod chain;
+mod digests;
 mod loading;
 pub(crate) mod origin;
 pub(crate) mod purge;

@@ -19,6 +19,7 @@ use crate::base::hardware::Position;
 use crate::base::tuning::{
     LEISURE_BACKLOG_PARTS, LEISURE_WINDOWS, SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning,
 };
+use crate::governance::operator::Digests;
 use crate::ledger::Ledger;
 use crate::ledger::history::{Checkpoint, Tip};
 use crate::ledger::saving::chain::Chain;
@@ -205,6 +206,14 @@ impl Files<'_> {
     /// The ledger's last entry.
     pub fn through(&self) -> Position {
         self.ledger.tip().through
+    }
+
+    pub fn format(&self) -> u16 {
+        self.ledger.in_force().format
+    }
+
+    pub fn digests(&self) -> Digests {
+        self.ledger.digests()
     }
 
     /// A restart would find the ledger at this index, or further.
