@@ -3,7 +3,7 @@
 One entry for each decision: the problem, the options with their figures, and the mistakes. An entry tells how things stood
 when it was written, and the [architecture](../docs/architecture.md) how they stand now. "The prototypes" were throwaway
 programs that came before this repository, and "the starting design" is the plan drawn from them. Neither is kept here. "The first version" is this
-repository before gateways and sealed calls, when each phone had a TLS connection to a box. Entries use the code's own words, which [the glossary](../docs/glossary.md) translates.
+repository before gateways and sealed calls, when each phone had a TLS connection to a box. Entries use the code's own words, which [the glossary](../docs/architecture.md#glossary) translates.
 
 ## Ten to read first
 
@@ -171,6 +171,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [A lean generator](a-lean-generator.md), and the command that finds the limit
 - [The figures that release 0.1.0 gave](figures-of-0.1.0.md), and its targets
+- [The figures that release 0.3.0 gave](figures-of-0.3.0.md), most of them of earlier builds
 - [Release 0.1.0 under the harder workloads](baseline-of-0.1.0.md): the baseline
 - [The soak](soak.md), and what it found
 - [Memory that stayed after a fault](memory-after-faults.md)

@@ -200,7 +200,7 @@ Since `4d1ed8c` the disk is version 4, the links between boxes 5, receipts 4, or
 - A reopening no longer takes up to six seconds more when few boxes have the newest copy of a log.
 - A box avoids a slow leader, and gateways go by a box's load. Calls wait in one queue, by priority, for 200 ms at most.
 - Boxes and gateways give back the memory that an outage took. Use the new unit, which sets `GLIBC_TUNABLES`.
-- A box does less curve work for a try, and its ledger takes less memory: see [capacity](../docs/capacity.md#ten-years-on).
+- A box does less curve work for a try, and its ledger takes less memory: see [capacity](../docs/performance.md#ten-years-on).
 - After a reopening, a box with an older copy opens it at once, since it may hold the last sound copy of a record.
 - `order submit` waits for an amendment on slow TPMs, where it used to report a failure.
 - A reopening no longer grows with each change of custodians.

@@ -4,7 +4,7 @@ These are its pages on performance and scale, with the targets of that time. "No
 
 The number is the wait of the slowest 1% of honest recoveries, in the worst 10 seconds of a run, without DNS or the phone's own stretching. *Peak* is
 30,000 recoveries, 2,000 enrollments and 1,000 hostile guesses a second. A *cold* try starts from nothing, and a *prepared* one has had 3 s
-for whatever needs no password. Every answer was checked, and no run had a wrong one. For 600 million accounts, see [scale.md](../docs/scale.md).
+for whatever needs no password. Every answer was checked, and no run had a wrong one. For 600 million accounts, see [the later figures](figures-of-0.3.0.md#scale).
 All figures here predate [the latest fixes](bugs/README.md), some of which add syncs.
 
 ## From the tap
@@ -110,7 +110,7 @@ That **misses the targets** of 90% and 3 s. New people [go before those who were
 ## Scale
 
 Every box holds every account, and 45 boxes have served peak from a ledger of 600 million. This page has what was measured.
-[capacity.md](../docs/capacity.md) has the sizes, and works out ten years of use on paper. The [journal](first-runs-at-scale.md) has earlier runs.
+[capacity.md](../docs/performance.md#planning-a-fleet) has the sizes, and works out ten years of use on paper. The [journal](first-runs-at-scale.md) has earlier runs.
 All figures here predate [the latest fixes](bugs/README.md). A restart now also [reads every record](bugs/ready-with-holes.md), and an account takes about a tenth more memory and disk.
 
 | target | result |

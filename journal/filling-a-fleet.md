@@ -18,7 +18,7 @@ into the index and 21% growing it.
 - *Rejected:* sizing the tables from the file's length. It saves a fifth at most, and the length is the operator's to choose.
 
 **What a wrong guess costs.** 10 million accounts took 239 MiB, and 1,570 MiB with one wrong try each: 140 bytes more an account,
-six times the account itself. We had been watching the 22 bytes. See [docs/capacity.md](../docs/capacity.md).
+six times the account itself. We had been watching the 22 bytes. See [docs/performance.md](../docs/performance.md#planning-a-fleet).
 
 **Shards.** Every box grows the same shard of the index at the same moment, so that pause is the whole fleet's. In a copy of the
 index at 120 million accounts, one log's share, it took 18 ms (at most 31) with 512 shards and 1.8 ms (3.1) with 4,096, which cost

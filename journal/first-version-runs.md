@@ -5,7 +5,7 @@ different file. [docs/performance.md](../docs/performance.md) has the present fi
 
 The number is the wait of the slowest 1% of honest recoveries, in the worst 10 seconds of a run. At peak on 45 machines 80 ms
 apart it is **114 to 129 ms**; the [baseline](baseline.md)'s was 189 to 202. No run here had a wrong answer, in up to
-21 million checked calls each. For size, see [scale.md](../docs/scale.md).
+21 million checked calls each. For size, see [the later figures](figures-of-0.3.0.md#scale).
 
 **The machines matter.** The three runs below had one set. On a slower set, with slightly earlier code, peak took 173 ms, and
 enrollments and the flood missed their targets.

@@ -16,7 +16,7 @@ for each row; calls take effect 10 µs apart and reach up to the spread before a
 | 50,000 | 5,000 µs | 30% | undecided after 3 s | 16 ms |
 
 **Chosen.** An account takes only eleven steps, in a fixed order, which allows an exact decision in linear time
-([the argument](../docs/history.md)). Rules in plain words run first, as "not linearizable" does not tell anyone which
+([the argument](../docs/benchmarking.md#histories)). Rules in plain words run first, as "not linearizable" does not tell anyone which
 promise broke. Porcupine is not a test dependency either: it brings `criterion` along, and brute force takes 15 lines.
 
 **Is it right?** On damaged random histories of up to 25 calls it agreed with porcupine on all of 100,000 (54,235 pass,

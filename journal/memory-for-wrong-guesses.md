@@ -33,7 +33,7 @@ log are remembered one by one.
 ## Measured
 
 Resident memory of one box after loading, on one machine, with glibc's allocator: **29.4 bytes** for a first wrong guess (40 million accounts), and
-**121.6** for a locked account (10 million). [docs/scale.md](first-runs-at-scale.md#wrong-guesses) has the run of 600 million.
+**121.6** for a locked account (10 million). [docs/benchmarking.md](first-runs-at-scale.md#wrong-guesses) has the run of 600 million.
 
 **The price is the load.** We had guessed 0.3 µs for a fact, and it was over 1: each meets a cold pointer, a cold bucket and the allocator.
 These are seconds of CPU to load 40 million accounts, half of them mistyped. With no typos it is 8 to 10. The machine was shared and

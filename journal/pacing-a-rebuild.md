@@ -29,7 +29,7 @@ an importer, but that needs frames and can fail in more ways than a fixed order.
 
 With 12 boxes in three sites on one busy machine, a wiped site of four fetched 6.0 million records, and 1.5 million of them from other sites. That is one
 copy. At a setting of 20 MB/s it fetched its 430 MB and was seated in 25 s. That machine could say nothing about p99.
-[docs/scale.md](figures-of-0.1.0.md#rebuild) has the later figures.
+[docs/benchmarking.md](figures-of-0.1.0.md#rebuild) has the later figures.
 
 ## A ledger larger than the disks
 

@@ -1,7 +1,7 @@
 # The soak, and what it found
 
 **The problem.** Our fault runs were short and scripted. None had a full disk, a one-way cut, a wrong clock or a power cut under load, and
-none asked whether people were *served*: the history checker is content with a vault that refuses everyone. [docs/soak.md](../docs/soak.md) says
+none asked whether people were *served*: the history checker is content with a vault that refuses everyone. [docs/benchmarking.md](../docs/benchmarking.md#the-soak) says
 what the soak does now.
 
 ## Choices

@@ -1,6 +1,6 @@
 # Ten years in 48 GB
 
-**Problem.** After [ten years of honest use](../docs/capacity.md#ten-years-on) a box needed 68 to 75 GB of memory, and the aim was 48. The model has
+**Problem.** After [ten years of honest use](../docs/performance.md#ten-years-on) a box needed 68 to 75 GB of memory, and the aim was 48. The model has
 720 million live accounts, 670 million typos, 120 million lockouts, 120 million changes or resets and 60 million deletions. Earlier measurements and the layout gave:
 
 | | bytes each | GB |

@@ -1,7 +1,7 @@
 # Ten years of ledger
 
 **Problem.** The ledger is [a list of facts that is never compacted](ledger-as-facts.md), and a start replays it. We filled a twentieth of
-[ten years' honest use](../docs/capacity.md#ten-years-on), and it took 108 s and about 120 s of CPU to load. So the whole would take 8 to 36 minutes,
+[ten years' honest use](../docs/performance.md#ten-years-on), and it took 108 s and about 120 s of CPU to load. So the whole would take 8 to 36 minutes,
 against a target of two. Apart from that, whoever can mint tokens could enroll names, or change each record a thousand times, until every box was out of memory.
 
 ## A short restart

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws waits as bars, by their parts: bars.py < docs/waits.txt > docs/waits.svg
+"""Draws waits as bars, by their parts: bars.py < journal/waits.txt > journal/waits.svg
 
 A line with `=` is a bar, as in `typed = phone 3 + fleet 83`. Any other is a title, and what follows its `|` is a note.
 """

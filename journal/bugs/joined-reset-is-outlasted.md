@@ -2,7 +2,7 @@
 
 **How it showed.** By reading, and in a kernel test. Two devices reset one account at once. The first one's `finish` was held up, and its call ended `unknown`. The old password was then seen to work.
 Then both `finish` calls arrived, and the second [joined](rewritten-account.md) the first. The second heard `changed`, and the first's password stayed. That is linearizable, but
-[the rule for histories](../../docs/history.md) is stricter: a call in doubt takes effect before the record's next version, or never.
+[the rule for histories](../../docs/benchmarking.md#histories) is stricter: a call in doubt takes effect before the record's next version, or never.
 An independent review found this bug.
 
 **Cause.** A reset that joined counted as the earlier of the two. Nothing showed that the other's phone was still there when the old record went.
@@ -22,7 +22,7 @@ A place in the logs has one more field. After that, 500 new seeds passed, and 40
 The simulator is a weak net here: few of its seeds race resets. It caught a `changed` for every loser in 7 of 200 seeds, and one for a reset that began too late in 1 of 500.
 
 A second review found one more way to that answer. A repeat whose `open` hears `no_account` sends its first call's `finish` again, in every client. If that ticket had waited, and another device enrolled just then, the repeat heard `changed` for a race before the erasure.
-As one line with its first call, [a history](../../docs/history.md) allows that. But its recall had found it not done, and on its own line it is false: the account had no record, and then another key.
+As one line with its first call, [a history](../../docs/benchmarking.md#histories) allows that. But its recall had found it not done, and on its own line it is false: the account had no record, and then another key.
 An erasure now has the line forget its resets, at no cost. `a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_was_erased` failed without that.
 
 That review also added the kernel's `requests/tests/races.rs`: 1,000 stories of eight phones at one box, with rival resets, new keys, phones that leave, repeats and replays, which the history checker judges in about two seconds.

@@ -16,7 +16,7 @@
 | Always counting under the try's own id | It is the simplest, but a typo that a gateway delivers late would cost twice. |
 | `unknown`, with the attempt forgotten | We built this first. An app may repeat a write after `unknown`, and in TypeScript's story 23 that cost a guess with a password that had been right. |
 
-**What stays, and is true.** A retyped try is a repeat, so it hears the present count, [as every repeat does](../../docs/history.md). Another typo may have heard the same. If other calls lock the account while its reply is lost, it hears `locked`, as any counted try does after a deletion.
+**What stays, and is true.** A retyped try is a repeat, so it hears the present count, [as every repeat does](../../docs/benchmarking.md#histories). Another typo may have heard the same. If other calls lock the account while its reply is lost, it hears `locked`, as any counted try does after a deletion.
 
 **Cost.** After a restart with a try in doubt, a right password that meets an erasure, a move or another write can be `unknown` once. A write then needs a new `Account`. An independent tester found that this lasted even after a recovery. A key now ends the memos, unless a try may be counted under one: see the case `memos_put_no_call_in_doubt_once_the_key_has_come`.
 

@@ -14,7 +14,7 @@ On slow links a recovery with the right password now and then used up its four s
 
 Lines are in memory only, count their own box's ticks, and decide no ruling.
 
-A box could have carried a loser over to the next version without its phone. But a call in doubt would then take effect [after the next version](../../docs/history.md), and the box would have to compare verifiers, which after a reset is a guess that nobody counts.
+A box could have carried a loser over to the next version without its phone. But a call in doubt would then take effect [after the next version](../../docs/benchmarking.md#histories), and the box would have to compare verifiers, which after a reset is a guess that nobody counts.
 
 **Cost.** A write that waits takes one more commit, and a reset one more small command. Whoever has the account's token, or replays a `finish` for one of its last 32 versions, can hold each write up by 2.2 s, and make rivals race as before.
 Writes still run [one at a time](rivals-outwait-their-deadline.md). On the check's slow links each then took about 2.1 s, and three devices waited up to 8 s, so five would reach a deadline of 10 s.

@@ -1,4 +1,4 @@
-//! Holds a history against the promises. `docs/history.md` gives the format and the rules.
+//! Holds a history against the promises. `docs/benchmarking.md` gives the format and the rules.
 //!
 //! This crate is written from the promises and the interface alone. It shares no code with the vault, not
 //! even the number ten, so that a mistake there cannot excuse itself here.

@@ -65,8 +65,9 @@ fn deal(
 ) -> anyhow::Result<()> {
     let numbered = (chunk.first_line..).zip(decode(&chunk.text)?.lines());
     for (number, text) in numbered.filter(|(_, text)| !text.trim().is_empty()) {
-        let line: Line = serde_json::from_str(text)
-            .with_context(|| format!("line {number} is not in the format of docs/history.md"))?;
+        let line: Line = serde_json::from_str(text).with_context(|| {
+            format!("line {number} is not in the format of docs/benchmarking.md")
+        })?;
         match Entry::of(number, &line) {
             Some((account, entry)) => {
                 let shard =

@@ -7,7 +7,7 @@ use hushvault_check as check;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What clients sent and got, in the format of docs/history.md.
+    /// What clients sent and got, in the format of docs/benchmarking.md.
     history: PathBuf,
     /// Print the findings as one JSON object.
     #[arg(long)]

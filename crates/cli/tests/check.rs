@@ -17,7 +17,7 @@ fn passes(history: &str) -> bool {
 
 #[test]
 fn the_documented_example_passes_but_not_when_it_is_false_cut_short_or_empty() {
-    let page = include_str!("../../../docs/history.md");
+    let page = include_str!("../../../docs/benchmarking.md");
     let example = page
         .lines()
         .filter(|line| line.starts_with('{'))

@@ -1,5 +1,5 @@
 //! All that one server of the fleet, a *box*, decides and that the promises rest on. It has no sockets, files or
-//! threads. `docs/glossary.md` has the words, and `docs/proofs.md` the argument that there is no eleventh guess.
+//! threads. `docs/architecture.md` has the words, and `docs/proofs.md` the argument that there is no eleventh guess.
 //!
 //! A *try* is one typed password. It travels forward only: [`calls`] runs the exchange, a request picks its log, the
 //! proposer batches it, the log commits it, and the ledger judges it. **The rule "count, then compare" is

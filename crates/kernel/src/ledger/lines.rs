@@ -295,7 +295,7 @@ impl Line {
     }
 
     /// Both calls were under way when that reset took effect, so this one can come just before it. If that reset's
-    /// phone had left by then, it would have to be the very next write: see docs/history.md.
+    /// phone had left by then, it would have to be the very next write: see docs/benchmarking.md.
     fn has_overwritten(&self, waiter: &Waiter) -> bool {
         (self.outlived).is_some_and(|(key, made)| waiter.key == Some(key) && waiter.before <= made)
     }

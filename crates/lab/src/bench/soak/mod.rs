@@ -1,4 +1,4 @@
-//! A soak: a workload of many random faults, and two checks beyond the history's. See `docs/soak.md`.
+//! A soak: a workload of many random faults, and two checks beyond the history's. See `docs/benchmarking.md`.
 
 mod leaks;
 mod plan;
