@@ -1,6 +1,6 @@
 // The calls that an app makes. Each does its own retries.
 
-import { randomBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Attempt } from "./attempt.js";
 import { Call, during, toFailure } from "./call.js";
 import { Doubts, type Timed } from "./doubts.js";
@@ -13,7 +13,7 @@ import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
 import { EMPTY, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
-import { canNormalise } from "./protocol/spelling.js";
+import { canNormalise, type Spelling } from "./protocol/spelling.js";
 import { Passwords, type Request } from "./request.js";
 import { Run } from "./run.js";
 import { Session } from "./session.js";
@@ -23,6 +23,13 @@ import { Typing, type Field } from "./typing.js";
 
 /** After these no password will be typed again. */
 const ENDS_THE_SCREEN: Outcome["result"][] = ["key", "enrolled", "changed", "erased", "locked"];
+
+/** The package exports neither, so no app can call what they name. */
+export const PRESENT = Symbol("present");
+export const SPELLING = Symbol("spelling");
+
+/** Names one record: every write takes an account to its next version. */
+export type Present = { fleet: string; version: number };
 
 /** No call can be made with this name or these credentials. Nothing was sent. */
 export class BadAccount extends Error {
@@ -204,6 +211,19 @@ export class Account {
   status(options?: CallOptions): Promise<Active | Failure> {
     const here = () => this.#timed(options)((call) => this.#session.status(call));
     return this.#alone(() => this.#moving?.route("status", here, options?.signal).catch(toFailure) ?? here());
+  }
+
+  /** For `Backup`: the account's version in the fleet that last answered for it. */
+  async [PRESENT](options?: CallOptions): Promise<Present | Failure> {
+    const { tickets, credentials, owner } = this.#session;
+    const call = new Call(this.#platform, this.#settings, options?.signal);
+    const version = await during(call, () => tickets.present(credentials, call)).catch(toFailure);
+    return typeof version === "number" ? { fleet: bytesToHex(owner.fleet), version } : version;
+  }
+
+  /** For `Backup`: how the record that was last tried spells its password. */
+  get [SPELLING](): Spelling {
+    return this.#session.termsFor("current").spelling;
   }
 
   /** Whether the last call found the record in the fleet file's predecessor. If so, call `moveToSuccessor`. */

@@ -1,5 +1,7 @@
 import { platformFor } from "#platform";
 import { Account } from "./account.js";
+import { Backup } from "./backup/backup.js";
+import type { BackupOptions } from "./backup/options.js";
 import { nameInGeneration, type Confirmed } from "./generations.js";
 import { withDefaults, type CallOptions, type Options } from "./options.js";
 import type { Failure } from "./outcome.js";
@@ -39,6 +41,11 @@ export class Client {
   /** Takes what `refresh` gave earlier. It throws for a false or an older file, and then changes nothing. */
   adopt(signed: Uint8Array): void {
     this.#advanceTo(laterFleet(signed, this.#fleet));
+  }
+
+  /** One person's backup key on this device. `name` is as for `account`, without a generation. It sends nothing. */
+  backup(name: string, options: BackupOptions): Backup {
+    return new Backup(this, () => ({ fleet: this.#fleet, platform: this.#platform }), name, options);
   }
 
   /**

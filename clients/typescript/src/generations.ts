@@ -11,10 +11,10 @@ export type Confirmed = { result: "confirmed"; name: string };
 const MAX_GENERATION = 99;
 const SEPARATOR = "\x1f";
 const STATUSES_AT_ONCE = 16;
-const PREMATURE =
+export const PREMATURE =
   "the account service names a later generation, but an earlier one is neither locked nor deleted; type no password";
 
-const nameOf = (name: string, generation: number) =>
+export const nameOf = (name: string, generation: number) =>
   generation ? name + SEPARATOR + String(generation) : name;
 
 function flawOf(name: string, generation: number, earlier: readonly string[]): string | undefined {

@@ -1,5 +1,9 @@
 export { BadAccount, type Account } from "./account.js";
+export type { Backup } from "./backup/backup.js";
+export type { BackupOptions, Grant, Need, SecureStore } from "./backup/options.js";
+export type { Done, On, Restored, Setback } from "./backup/results.js";
 export { Client } from "./client.js";
+export { codeOf } from "./codes.js";
 export type { Confirmed } from "./generations.js";
 export type { CallOptions, Options } from "./options.js";
 export type {

@@ -5,7 +5,7 @@ import type { Denial, Objection } from "./protocol/messages.js";
 /** With fewer than ten guesses left, warn the person: someone else may have spent them. */
 export type Enrolled = { result: "enrolled"; guessesLeft: number };
 export type Exists = { result: "exists" };
-export type Key = { result: "key"; key: Uint8Array; guessesLeft: number };
+export type Key = { result: "key"; key: Uint8Array<ArrayBuffer>; guessesLeft: number };
 export type Changed = { result: "changed" };
 export type Erased = { result: "erased" };
 /**
@@ -57,7 +57,7 @@ export const OBSTACLES = {
 
 export type Obstacle = keyof typeof OBSTACLES;
 
-const DENIALS: Record<Denial, string> = {
+export const DENIALS: Record<Denial, string> = {
   malformed: "the credentials are not a pass and a JWT; get them from the account service",
   algorithm: "the token must be signed with EdDSA and have no critical extensions",
   unknown_key: "the token's kid names no issuer in this fleet's charter; get a new one",
@@ -73,7 +73,7 @@ const DENIALS: Record<Denial, string> = {
   out_of_scope: "the token's scope does not allow this call; get one that does from the account service",
 };
 
-const OBJECTIONS: Record<Objection, string> = {
+export const OBJECTIONS: Record<Objection, string> = {
   malformed: "the call does not decode; see docs/protocol.md",
   other_ticket: "the ticket is for another account or purpose; open again",
   share: "the share is not a valid ristretto255 point",
@@ -91,8 +91,11 @@ const OBJECTIONS: Record<Objection, string> = {
 
 /** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */
 export function recovered(key: Uint8Array, guessesLeft: number): Key {
-  const shown = { value: () => ({ result: "key", key: "(hidden)", guessesLeft }) };
-  const outcome: Key = { result: "key", key, guessesLeft };
+  return hiding("key", { result: "key", key: Uint8Array.from(key), guessesLeft });
+}
+
+export function hiding<const T extends object>(field: keyof T, outcome: T): T {
+  const shown = { value: () => ({ ...outcome, [field]: "(hidden)" }) };
   const inspect = Symbol.for("nodejs.util.inspect.custom");
   return Object.defineProperties(outcome, { toJSON: shown, [inspect]: shown });
 }

@@ -45,21 +45,25 @@ const CLASSES: [RegExp, number][] = [
 /** It takes 7 digits, 5 letters, or 4 characters that mix letters and digits. */
 export const DEFAULT_BITS = 20;
 
+export const TOO_EMPTY = "the new password is empty; choose one";
+export const TOO_COMMON = "that password is too common; choose another";
+export const TOO_SHORT = "that password is too short";
+
 /** `reason` is in words for the person who chose the password. */
 export type Weakness = ({ kind: "empty" | "common" } | { kind: "short"; more: number }) & { reason: string };
 
 /** Why a new password would be refused, if it would. It is cheap enough to call at every keystroke. */
 export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness | undefined {
   const typed = normalised(password, "folded");
-  if (typed === "") return { kind: "empty", reason: "the new password is empty; choose one" };
+  if (typed === "") return { kind: "empty", reason: TOO_EMPTY };
   const lower = typed.toLowerCase();
   if (isCommon(lower)) {
-    return { kind: "common", reason: "that password is too common; choose another" };
+    return { kind: "common", reason: TOO_COMMON };
   }
   const alphabet = CLASSES.reduce((sum, [members, size]) => sum + (members.test(typed) ? size : 0), 0);
   const more = Math.ceil(leastBits / Math.log2(alphabet)) - [...typed].length;
   if (more <= 0) return undefined;
-  return { kind: "short", more, reason: `that password is too short; add ${more} or more characters` };
+  return { kind: "short", more, reason: `${TOO_SHORT}; add ${more} or more characters` };
 }
 
 /** Tries each way to cut the text into an entry of the list, and digits and symbols before and after it. */

@@ -9,7 +9,8 @@ import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 import { launch } from "./browser.js";
 
-const entryPoints = ["./phone.js", "../src/platform/browser-worker.js"].map((path) =>
+const phone = process.argv[2] === "backup" ? "backup-phone.js" : "phone.js";
+const entryPoints = [`./${phone}`, "../src/platform/browser-worker.js"].map((path) =>
   fileURLToPath(new URL(path, import.meta.url)),
 );
 const { outputFiles } = await build({
@@ -33,7 +34,7 @@ const page = await browser.newPage();
 await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
 for await (const line of createInterface(process.stdin)) {
   console.log(
-    await page.evaluate(async ([module, line]) => (await import(module!)).obey(line), ["/phone.js", line]),
+    await page.evaluate(async ([module, line]) => (await import(module!)).obey(line), [`/${phone}`, line]),
   );
 }
 await browser.close();

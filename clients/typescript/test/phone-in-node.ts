@@ -1,4 +1,5 @@
 import { createInterface } from "node:readline";
-import { obey } from "./phone.js";
+
+const { obey } = await (process.argv[2] === "backup" ? import("./backup-phone.js") : import("./phone.js"));
 
 for await (const line of createInterface(process.stdin)) console.log(await obey(line));

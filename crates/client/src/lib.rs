@@ -24,6 +24,9 @@
 
 mod argon2id;
 #[cfg(feature = "driver")]
+pub mod backup;
+mod codes;
+#[cfg(feature = "driver")]
 mod driver;
 pub mod generation;
 pub mod later_file;
@@ -32,6 +35,7 @@ mod options;
 mod outcome;
 mod password;
 pub mod pepper;
+pub mod spare_key;
 mod spelling;
 mod strength;
 
@@ -40,6 +44,8 @@ pub use hushvault_edge::password::{BackupKey, Spelling, Stretched};
 pub use hushvault_protocol::AccountId;
 pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 
+#[cfg(feature = "driver")]
+pub use backup::Backup;
 #[cfg(feature = "driver")]
 pub use driver::{Account, Client, Typing, Watch, transport};
 pub use machine::{BadAccount, BadFleet};

@@ -54,7 +54,10 @@ pub enum Outcome {
 }
 
 /// Why a call has no answer. Of several, the one listed last is reported, since it says the most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr, thiserror::Error,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Obstacle {
     #[error("no gateway answered; check the network and try again")]
     Unreachable,

@@ -3,6 +3,7 @@
 mod doubts;
 mod errands;
 mod moving;
+mod present;
 
 use std::future::poll_fn;
 use std::io;

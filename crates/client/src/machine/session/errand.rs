@@ -1,10 +1,11 @@
-//! One call of a move between fleets. It involves no password and is harmless to repeat, so it leaves nothing to remember.
+//! One call of a move between fleets, or for the account's version. It involves no password and is harmless to repeat, so it leaves nothing to remember.
 
 use std::time::Duration;
 
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::moving::{Move, Predecessor};
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{Answer, Finish, NewRecord, Open, Purpose};
 use rand_core::CryptoRng;
 
@@ -18,6 +19,7 @@ use crate::{BackupKey, Field, Obstacle, Password};
 pub enum Question {
     Whereabouts(Predecessor),
     Step(Box<Move>),
+    Version,
 }
 
 /// It borrows a session's courier, between that session's requests.
@@ -110,6 +112,8 @@ impl Errand {
         let (purpose, work) = match self.question {
             Question::Whereabouts(from) => (Purpose::Whereabouts(from), Work::AtHome),
             Question::Step(_) => (Purpose::Move, Work::None),
+            // A recall of an unused id hears it.
+            Question::Version => (Purpose::RecallReset(ResetId(turn.bytes())), Work::AtHome),
         };
         let open = Open {
             account: state.binding.account.clone(),

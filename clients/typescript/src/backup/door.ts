@@ -1,0 +1,114 @@
+// A `Backup`'s way to the vault: credentials, the generation, the fleet's file, and a first look at the account.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { BadAccount, PRESENT, type Account, type Present } from "../account.js";
+import type { Client } from "../client.js";
+import { nameOf } from "../generations.js";
+import type { CallOptions } from "../options.js";
+import type { Platform } from "../platform/platform.js";
+import type { Fleet } from "../protocol/fleet.js";
+import { join } from "../protocol/primitives.js";
+import type { BackupOptions, Grant, Need } from "./options.js";
+import { Halt } from "./results.js";
+import { Item, type State } from "./state.js";
+
+const REFRESH_AFTER_MS = 24 * 3_600_000;
+
+/** What the client has at the moment. A later fleet file replaces both. */
+export type Edition = { fleet: Fleet; platform: Platform };
+
+/** One call's name, credentials and signal, and what was stored when it began. */
+export type Visit = CallOptions & { name: string; credentials: string; state: State };
+
+/** The account, at a moment after the call began. With no record it has no count. */
+export type Sight = Present & { guessesLeft?: number };
+
+export class Door {
+  readonly item: Item;
+  #refreshedAt = -Infinity;
+
+  constructor(
+    private readonly client: Client,
+    readonly edition: () => Edition,
+    private readonly name: string,
+    readonly options: BackupOptions,
+  ) {
+    this.item = new Item(options.store, name);
+  }
+
+  async visit(need: Need, { signal }: CallOptions = {}): Promise<Visit> {
+    let state = await this.item.load();
+    await this.#keepTheFileCurrent();
+    const { credentials, generation = 0, earlier = [] } = await this.#grant(need);
+    if (generation < state.generation) throw new Halt("bad_generation");
+    // For generation 0 this sends nothing, and checks the name.
+    if (generation === 0 || generation !== state.generation) {
+      const named = await this.client.nameInGeneration(this.name, generation, earlier, {
+        ...this.options,
+        signal,
+      });
+      if (named.result !== "confirmed") throw new Halt(named);
+    }
+    if (generation > state.generation)
+      state = await this.item.update(() => ({ generation, confirmed: null, unfinished: null }));
+    return { name: nameOf(this.name, generation), credentials, state, signal };
+  }
+
+  /** It saves no receipt, since the state's `unfinished` doubts all that one would. */
+  account({ name, credentials }: Visit, onReceipt: (receipt: string) => void = () => {}): Account {
+    return unlessBad(() => this.client.account(name, credentials, { ...this.options, onReceipt }));
+  }
+
+  async look(account: Account, visit: Visit): Promise<Sight> {
+    const status = await account.status(visit);
+    const isGone = status.result === "no_account" || status.result === "locked";
+    if (isGone && (visit.state.unfinished === "erasure" || visit.state.confirmed))
+      visit.state = await this.forgetTheRecord();
+    if (status.result !== "active" && status.result !== "no_account") throw new Halt(status);
+    const present = await account[PRESENT](visit);
+    if ("result" in present) throw new Halt(present);
+    return { ...present, guessesLeft: status.result === "active" ? status.guessesLeft : undefined };
+  }
+
+  /** The keys stay. So does the doubt about an enrollment, which may yet arrive. */
+  forgetTheRecord(): Promise<State> {
+    return this.item.update((it) => ({
+      confirmed: null,
+      unfinished: it.unfinished === "password" ? "password" : null,
+    }));
+  }
+
+  async #grant(need: Need): Promise<Grant> {
+    try {
+      const grant = await this.options.credentials(need);
+      if (typeof grant?.credentials === "string") return grant;
+      throw new Error("the callback must give an object with `credentials`");
+    } catch (error) {
+      throw new Halt("no_credentials", error);
+    }
+  }
+
+  /** No call waits for the gateways here, or fails by it: a client that finds no later file goes on with its own. */
+  async #keepTheFileCurrent(): Promise<void> {
+    if (Date.now() - this.#refreshedAt < REFRESH_AFTER_MS) return;
+    this.#refreshedAt = Date.now();
+    const [{ store }, item] = [this.options, `hushvault.fleet.${bytesToHex(this.edition().fleet.id)}`];
+    const adopt = async () => {
+      const kept = await store.getItem(item);
+      if (kept) this.client.adopt(join(kept));
+    };
+    await adopt().catch(() => {});
+    this.client
+      .refresh()
+      .then((signed) => signed && store.setItem(item, new TextDecoder().decode(signed)))
+      .catch(() => {});
+  }
+}
+
+export function unlessBad<T>(work: () => T): T {
+  try {
+    return work();
+  } catch (error) {
+    throw error instanceof BadAccount ? new Halt(error.outcome) : error;
+  }
+}

@@ -1,0 +1,87 @@
+// All that a `Backup` stores, as one item of JSON. Every library writes the same: see docs/protocol.md.
+
+import type { Present } from "../account.js";
+import { isValidCost } from "../protocol/fleet.js";
+import { hash } from "../store.js";
+import type { Check } from "./check.js";
+import type { SecureStore } from "./options.js";
+import { Halt } from "./results.js";
+
+const FORMAT = 1;
+
+export type Write = "password" | "erasure";
+
+/** While the account is at this version in this fleet, its record holds this key. `check` is of that record's password. */
+export type Confirmed = Present & { key: string; check: Check | null };
+
+export type State = {
+  format: typeof FORMAT;
+  /** Every earlier one is known to be locked. */
+  generation: number;
+  /** Every key that this device has held, the latest first. None is ever removed. */
+  keys: string[];
+  confirmed: Confirmed | null;
+  /** A write that may have left, and whose result is not stored. */
+  unfinished: Write | null;
+};
+
+export const keeping = ({ keys }: State, key: string): Partial<State> => ({
+  keys: [key, ...keys.filter((it) => it !== key)],
+});
+
+/** One name's item in the store. */
+export class Item {
+  readonly #name: string;
+
+  constructor(
+    private readonly store: SecureStore,
+    name: string,
+  ) {
+    this.#name = `hushvault.backup.${hash(name)}`;
+  }
+
+  async load(): Promise<State> {
+    const text = await ofTheStore(() => this.store.getItem(this.#name));
+    if (text === null || text === undefined)
+      return { format: FORMAT, generation: 0, keys: [], confirmed: null, unfinished: null };
+    try {
+      const state = JSON.parse(text) as State;
+      if (isSound(state)) return state;
+    } catch {
+      // It is no JSON, or lacks a field.
+    }
+    throw new Halt("unreadable_store");
+  }
+
+  /** It reads the item anew, so that it keeps what another `Backup` has stored meanwhile. */
+  async update(change: (state: State) => Partial<State>): Promise<State> {
+    const stored = await this.load();
+    const state = { ...stored, ...change(stored) };
+    await ofTheStore(() => this.store.setItem(this.#name, JSON.stringify(state)));
+    return state;
+  }
+}
+
+async function ofTheStore<T>(work: () => T | Promise<T>): Promise<T> {
+  try {
+    return await work();
+  } catch (error) {
+    throw new Halt("not_saved", error);
+  }
+}
+
+const isHex = (it: unknown) => typeof it === "string" && /^[0-9a-f]{64}$/.test(it);
+const isCount = (it: number) => Number.isSafeInteger(it) && it >= 0;
+
+function isSound({ format, generation, keys, confirmed: it, unfinished }: State): boolean {
+  const isCheck = (check: Check | null) =>
+    check === null ||
+    ([check.salt, check.hash].every(isHex) && isValidCost(check.cost) && typeof check.folded === "boolean");
+  return (
+    format === FORMAT &&
+    isCount(generation) &&
+    keys.every(isHex) &&
+    [null, "password", "erasure"].includes(unfinished) &&
+    (it === null || ([it.key, it.fleet].every(isHex) && isCount(it.version) && isCheck(it.check)))
+  );
+}

@@ -1,0 +1,107 @@
+//! All that a `Backup` stores, as one item of JSON. Every library writes the same: see `docs/protocol.md`.
+
+use std::io;
+use std::sync::Arc;
+
+use hushvault_protocol::{FleetId, Version};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use super::check::Check;
+use super::setback::{Cause, Setback};
+use crate::BackupKey;
+
+const FORMAT: u32 = 1;
+
+/// The device's secure store, such as its keychain. It holds keys, so keep it out of the device's own backups.
+pub trait SecureStore: Send + Sync + 'static {
+    /// `None` only if the item was never set. A store that is locked or unreadable must give an error.
+    fn get(&self, item: &str) -> io::Result<Option<String>>;
+
+    /// Replaces the item whole or not at all, and returns once that is durable.
+    fn set(&self, item: &str, text: &str) -> io::Result<()>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct State {
+    format: u32,
+    /// Every earlier one is known to be locked.
+    pub generation: u32,
+    /// Every key that this device has held, the latest first. None is ever removed.
+    pub keys: Vec<BackupKey>,
+    pub confirmed: Option<Confirmed>,
+    /// A write that may have left, and whose result is not stored.
+    pub unfinished: Option<Write>,
+}
+
+/// While the account is at this version in this fleet, its record holds this key.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Confirmed {
+    pub key: BackupKey,
+    pub fleet: FleetId,
+    pub version: Version,
+    /// Of that record's password.
+    pub check: Option<Check>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Write {
+    Password,
+    Erasure,
+}
+
+impl State {
+    pub fn keep(&mut self, key: &BackupKey) {
+        (self.keys).retain(|it| !bool::from(it.expose().ct_eq(key.expose())));
+        self.keys.insert(0, key.clone());
+    }
+
+    pub fn confirm(&mut self, confirmed: Confirmed) {
+        self.keep(&confirmed.key);
+        self.confirmed = Some(confirmed);
+    }
+}
+
+/// One name's item in the store.
+pub(super) struct Item {
+    pub store: Arc<dyn SecureStore>,
+    name: String,
+}
+
+impl Item {
+    pub fn new(store: impl SecureStore, name: &str) -> Self {
+        Self {
+            store: Arc::new(store),
+            name: format!("hushvault.backup.{}", hex::encode(Sha256::digest(name))),
+        }
+    }
+
+    pub fn load(&self) -> Result<State, Setback> {
+        let text = self.store.get(&self.name);
+        let Some(text) = text.map_err(|it| Cause::NotSaved.from_the_app(it))? else {
+            return Ok(State {
+                format: FORMAT,
+                generation: 0,
+                keys: Vec::new(),
+                confirmed: None,
+                unfinished: None,
+            });
+        };
+        let state = serde_json::from_str::<State>(&Zeroizing::new(text)).ok();
+        let state = state.filter(|it| it.format == FORMAT);
+        Ok(state.ok_or(Cause::UnreadableStore)?)
+    }
+
+    /// It reads the item anew, so that it keeps what another `Backup` has stored meanwhile.
+    pub fn update(&self, change: impl FnOnce(&mut State)) -> Result<State, Setback> {
+        let mut state = self.load()?;
+        change(&mut state);
+        let text = Zeroizing::new(serde_json::to_string(&state).expect("a state is JSON"));
+        let saved = self.store.set(&self.name, &text);
+        saved.map_err(|it| Cause::NotSaved.from_the_app(it))?;
+        Ok(state)
+    }
+}
