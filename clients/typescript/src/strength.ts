@@ -1,7 +1,7 @@
 // Which new passwords are refused. The rule is the Rust client's, and tests compare the lists and the verdicts.
 //
 // An attacker gets ten guesses and no more. So a password need not resist a search, only stay out of the first
-// guesses that an insider would try on everyone.
+// guesses that an insider would try on everyone. And the same keys must give it again on another keyboard.
 
 import { LISTED } from "./common-passwords.js";
 import { normalised } from "./protocol/spelling.js";
@@ -42,6 +42,19 @@ const CLASSES: [RegExp, number][] = [
   [/\P{ASCII}/u, 64],
 ];
 
+/** What smart punctuation makes of `--`. Folding makes one hyphen of each. */
+const LONG_DASH = /[\u2013-\u2015]/;
+
+/** Folded text that smart punctuation changes, or makes. No spelling can undo that: see journal/smart-punctuation.md. */
+const REWRITTEN = [
+  /--/,
+  /["«»‹›〈〉《》「」『』〝〞〟⹂]/,
+  // Within a word it is an apostrophe in every language. Elsewhere it may become any single quotation mark.
+  /(?<![\p{Alphabetic}\p{N}])'|'(?![\p{Alphabetic}\p{N}])/u,
+  // Two spaces become a full stop and a space, and French puts a space before the other four.
+  /[ .] | [?!:;]/,
+];
+
 /** It takes 7 digits, 5 letters, or 4 characters that mix letters and digits. */
 export const DEFAULT_BITS = 20;
 
@@ -50,7 +63,9 @@ export const TOO_COMMON = "that password is too common; choose another";
 export const TOO_SHORT = "that password is too short";
 
 /** `reason` is in words for the person who chose the password. */
-export type Weakness = ({ kind: "empty" | "common" } | { kind: "short"; more: number }) & { reason: string };
+export type Weakness = ({ kind: "empty" | "common" | "keyboard" } | { kind: "short"; more: number }) & {
+  reason: string;
+};
 
 /** Why a new password would be refused, if it would. It is cheap enough to call at every keystroke. */
 export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness | undefined {
@@ -59,6 +74,11 @@ export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness
   const lower = typed.toLowerCase();
   if (isCommon(lower)) {
     return { kind: "common", reason: TOO_COMMON };
+  }
+  if (LONG_DASH.test(normalised(password, "nfkc")) || REWRITTEN.some((it) => it.test(typed))) {
+    const reason =
+      'some keyboards change quotation marks, double or long dashes, and the spaces in "a  b", "a. b" or "a ?"; leave those out of the password';
+    return { kind: "keyboard", reason };
   }
   const alphabet = CLASSES.reduce((sum, [members, size]) => sum + (members.test(typed) ? size : 0), 0);
   const more = Math.ceil(leastBits / Math.log2(alphabet)) - [...typed].length;

@@ -1,14 +1,14 @@
 //! Which new passwords are refused. Recovery never asks, so these rules may tighten at any time.
 //!
 //! An attacker gets ten guesses and no more. So a password need not resist a search, only stay out of the
-//! first guesses that an insider would try on everyone.
+//! first guesses that an insider would try on everyone. And the same keys must give it again on another keyboard.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use zeroize::Zeroizing;
 
-use crate::Password;
+use crate::{Password, Spelling};
 
 /// The 10,000 commonest of the ten million passwords that Mark Burnett put into the public domain in 2015, as
 /// ranked in the npm package `@zxcvbn-ts/language-common` 4.2.0 (MIT).
@@ -38,6 +38,15 @@ const LONGEST_ADDITION: usize = 8;
 
 /// Where a run or a repeat would stand in the list.
 const RANK_OF_PATTERNS: u64 = 10_000;
+
+/// What smart punctuation makes of `--`. Folding makes one hyphen of each.
+const LONG_DASHES: &str = "\u{2013}\u{2014}\u{2015}";
+
+/// The key, and the signs that some language's keyboard makes of it and that folding leaves alone.
+const QUOTES: &str = "\"«»‹›〈〉《》「」『』〝〞〟⹂";
+
+/// Two spaces become a full stop and a space, and French puts a space before the other four.
+const SPACINGS: [&str; 6] = ["  ", ". ", " ?", " !", " :", " ;"];
 
 /// Each entry's place in the list, from 1, by its spelling without look-alikes.
 static RANKS: LazyLock<HashMap<String, u64>> = LazyLock::new(|| {
@@ -71,6 +80,10 @@ pub enum Weakness {
     Common,
     #[error("that password is too short; add {more} or more characters")]
     Short { more: u32 },
+    #[error(
+        "some keyboards change quotation marks, double or long dashes, and the spaces in \"a  b\", \"a. b\" or \"a ?\"; leave those out of the password"
+    )]
+    Keyboard,
 }
 
 impl Strength {
@@ -84,12 +97,31 @@ impl Strength {
         if is_common(&lower) {
             return Err(Weakness::Common);
         }
+        if depends_on_the_keyboard(password) {
+            return Err(Weakness::Keyboard);
+        }
         let needed = (f64::from(self.bits) / f64::from(alphabet(text)).log2()).ceil() as u32;
         match needed.saturating_sub(text.chars().count().try_into().unwrap_or(u32::MAX)) {
             0 => Ok(()),
             more => Err(Weakness::Short { more }),
         }
     }
+}
+
+/// Whether the same keys give another folded text when smart punctuation is turned on or off, or speaks another
+/// language. No spelling can join those texts: see `journal/smart-punctuation.md`.
+fn depends_on_the_keyboard(password: &Password) -> bool {
+    let text = password.expose();
+    // Within a word it is an apostrophe in every language. Elsewhere it may become any single quotation mark.
+    let is_a_quote = |(at, _)| {
+        !text[..at].ends_with(char::is_alphanumeric)
+            || !text[at + 1..].starts_with(char::is_alphanumeric)
+    };
+    text.contains("--")
+        || (password.spelt(Spelling::Nfkc)).contains(|it| LONG_DASHES.contains(it))
+        || text.contains(|it| QUOTES.contains(it))
+        || text.match_indices('\'').any(is_a_quote)
+        || SPACINGS.iter().any(|it| text.contains(it))
 }
 
 /// Tries each way to cut the text into an entry of the list, and digits and symbols before and after it.
@@ -188,6 +220,7 @@ mod tests {
             let said = match check(text) {
                 Ok(()) => "ok",
                 Err(Weakness::Common) => "common",
+                Err(Weakness::Keyboard) => "keyboard",
                 Err(_) => "short",
             };
             assert_eq!(said, expected, "{text}");
@@ -209,6 +242,64 @@ mod tests {
                 assert_eq!(check(&text), Err(Weakness::Common), "{text}");
             }
         }
+    }
+
+    /// What keyboards make of `"` and `'`, opening and closing, and of `--`.
+    const KEYBOARDS: [[&str; 5]; 9] = [
+        ["\"", "\"", "'", "'", "--"],
+        ["“", "”", "‘", "’", "—"],
+        ["„", "“", "‚", "‘", "–"],
+        ["«\u{a0}", "\u{a0}»", "‹\u{a0}", "\u{a0}›", "—"],
+        ["«\u{202f}", "\u{202f}»", "“", "”", "–"],
+        ["«", "»", "„", "“", "—"],
+        ["»", "«", "›", "‹", "–"],
+        ["「", "」", "『", "』", "―"],
+        ["״", "״", "׳", "׳", "—"],
+    ];
+
+    fn typed_on([open, close, open_one, close_one, dash]: [&str; 5], keys: &str) -> String {
+        let (keys, mut text) = (keys.replace("--", dash), String::new());
+        for (at, key) in keys.char_indices() {
+            let closes = keys[..at].ends_with(char::is_alphanumeric);
+            let goes_on = keys[at + key.len_utf8()..].starts_with(char::is_alphanumeric);
+            match (key, closes) {
+                ('"', false) => text += open,
+                ('"', true) => text += close,
+                ('\'', true) if goes_on && open != "\"" => text.push('’'),
+                ('\'', false) => text += open_one,
+                ('\'', true) => text += close_one,
+                _ => text.push(key),
+            }
+        }
+        match open {
+            "\"" => text,
+            _ => text.replace("...", "…").replace("  ", ". "),
+        }
+    }
+
+    #[test]
+    fn a_password_that_one_keyboard_may_set_is_the_same_on_every_other() {
+        let (keys, mut allowed) = (["", "a", "-", "\"", "'", ".", " ", "!"], 0);
+        for number in 0..keys.len().pow(4) {
+            let middle = [0, 1, 2, 3].map(|at| keys[number / keys.len().pow(at) % keys.len()]);
+            let keys = format!("plum{}tree41", middle.concat());
+            let texts = KEYBOARDS.map(|it| Password::new(&typed_on(it, &keys)));
+            if texts.iter().any(|it| Strength::default().check(it).is_ok()) {
+                allowed += 1;
+                let is_same = |it: &Password| it.expose() == texts[0].expose();
+                assert!(texts.iter().all(is_same), "{keys}");
+            }
+        }
+        assert!(allowed > 500, "{allowed}");
+    }
+
+    /// See journal/bugs/smart-punctuation.md.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_space_that_a_keyboard_adds_to_an_enrolled_password_does_not_count() {
+        let [enrolled, typed] = ["plum-tree-41!", "plum-tree-41\u{202f}!"].map(Password::new);
+        assert_eq!(Strength::default().check(&enrolled), Ok(()));
+        assert_eq!(enrolled.expose(), typed.expose(), "known issue");
     }
 
     #[test]

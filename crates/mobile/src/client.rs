@@ -158,6 +158,8 @@ pub enum Weakness {
     Short {
         more: u32,
     },
+    /// Another keyboard would make other text of the same keys.
+    Keyboard,
 }
 
 /// Gives nothing for a password that is good enough to enroll. It is cheap enough to call at every keystroke.
