@@ -25,6 +25,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [How others count guesses](counting-guesses.md), and why we do not use OPAQUE
 - [The exchange's suite](exchange-suite.md), key wrapping and normalisation
 - [Which typed texts are one password](password-spelling.md), and how a record shows its rule
+- [Smart punctuation](smart-punctuation.md): why some new passwords are refused, and not folded
 - [The baseline](baseline.md): the first version that worked, in two round trips
 - [One round trip](one-round-trip.md): ten guesses from five lanes
 - [Shutting the far lanes first](shutting-far-lanes.md), so that a worn account keeps its nearest one

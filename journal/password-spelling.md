@@ -46,7 +46,7 @@ even where a dropped character stood between a letter and its accent.
 | Latin, Greek and Cyrillic look-alikes; Urdu's forms of heh | They are different letters to whoever types them, and the list has no end. |
 | Runs of spaces inside a password | Each was typed, and shows as a dot. |
 | Han and other numerals that are not decimal digits | No numeric keypad sends them. |
-| Guillemets for `"`, a long dash for `--`, and Malayalam's two encodings of a chillu | These are real misses. The first is visibly another sign, and the others need rules over several characters. Apps should use a password field, which has no smart punctuation. |
+| Guillemets for `"`, a long dash for `--`, and Malayalam's two encodings of a chillu | These are real misses. The first is visibly another sign, and the others need rules over several characters. New passwords with the first two are [now refused](smart-punctuation.md). |
 
 Folding gives an attacker little: the texts that it joins are those that nobody tells apart on purpose. The rule for weak passwords judges the folded text,
 so `۱۲۳۴۵۶۷` is common, and unseen characters add no length.

@@ -4,6 +4,7 @@ import tempfile
 import threading
 
 from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, hold_back, lose, same
+from costs import choose_a_folder
 from stage import PASSWORD, PATIENCE_S, wait_until
 from two_fleets import Name
 
@@ -55,6 +56,41 @@ def a_damaged_receipt_stays_in_doubt_while_its_write_can_arrive(stage):
     relay.release()
     stage.expect("refused maybe_changed", "recover", PASSWORD)
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@ALL.append
+def a_try_is_refused_once_though_the_app_never_acknowledges(stage):
+    choose_a_folder(stage)
+    stage.enroll()
+    for write in [("change_password", PASSWORD, NEW_PASSWORD), ("reset_password", stage.key, PASSWORD)]:
+        stage.new_phone(stored="unsaved")
+        stage.expect("changed", *write)
+        for outcome in ["refused earlier_change", f"key {stage.key} 10", f"key {stage.key} 10"]:
+            stage.new_phone(stored="unsaved")
+            stage.expect(outcome, "recover", write[-1])
+
+
+@ALL.append
+def another_names_receipt_in_the_same_place_refuses_nothing(stage):
+    choose_a_folder(stage)
+    for _ in range(2):
+        stage.name += "+"
+        stage.enroll()
+        stage.new_phone(stored="unsaved")
+        stage.expect("changed", "change_password", PASSWORD, NEW_PASSWORD)
+
+
+@ALL.append
+def no_password_is_set_that_another_keyboard_would_type_otherwise(stage):
+    texts = ["plum--tree-41", "plum\u2014tree-41", 'plum"tree"41', "plum\u00ab\u00a0tree\u00a0\u00bb41"]
+    stage.new_phone()
+    for text in texts:
+        stage.expect("invalid", "enroll", text, stage.key)
+    stage.expect("enrolled 10", "enroll", "it\u2019s-plum\u202641", stage.key)
+    for text in texts:
+        stage.expect("invalid", "change_password", "it's-plum...41", text)
+        stage.expect("invalid", "reset_password", stage.key, text)
+    stage.expect(f"key {stage.key} 10", "recover", "it's-plum...41")
 
 
 @ALL.append

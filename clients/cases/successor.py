@@ -194,11 +194,23 @@ def a_receipt_of_the_old_fleet_guards_the_password_when_the_file_names_only_the_
     new_phone(stage, stored="unsaved")
     stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD)
     stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD + "!")
-    assert len(list(folder.iterdir())) <= 2, "a note has outlasted its receipt"
+    assert len(list(folder.iterdir())) <= 1, "the folder has more than the receipt"
     same(tablet(stage).app(stage.fleet, stage.other).ask("move", NEW_PASSWORD + "!"), "active 10")
     stage.new_phone(stored="unsaved")
     stage.expect("refused maybe_changed", "recover", PASSWORD)
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD + "!")
+
+
+@case
+def a_receipt_of_the_old_fleet_guards_the_password_though_no_file_has_named_both(stage: Stage) -> None:
+    choose_a_folder(stage)
+    enroll_in_the_old(stage)
+    stage.new_phone(stage.other.file, stage.other.credentials(stage.name), stored="unsaved")
+    stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD)
+    same(tablet(stage).app(stage.fleet, stage.other).ask("move", NEW_PASSWORD), "active 10")
+    for password, outcome in [(PASSWORD, "refused maybe_changed"), (NEW_PASSWORD, f"key {stage.key} 10")]:
+        stage.new_phone(stored="unsaved")
+        stage.expect(outcome, "recover", password)
 
 
 @case

@@ -191,7 +191,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A deletion in the new fleet alone was confirmed, and the key stayed](deletion-leaves-the-old-fleet-out.md)
 - [A cut-off move blocks its name for a third fleet's app](third-fleet-meets-a-parked-copy.md) \*
 - [An `Account` kept asking a dead fleet for a name that had moved](account-clings-to-a-dead-fleet.md) \*
-- [A receipt was ignored once the app's file had dropped its fleet](receipt-of-a-dropped-fleet.md) \*
+- [A receipt was ignored once the app's file had dropped its fleet](receipt-of-a-dropped-fleet.md)
+- [A browser's crash lost the receipt](a-browsers-crash-loses-the-receipt.md)
+- [Without `acknowledge`, every new account was refused](refused-until-acknowledged.md)
 - [A spent budget for writes had a deletion refused](spent-budget-blocks-a-name-between-fleets.md)
 - [A cancelled write that had followed a move lost its receipt](cancel-after-a-move-loses-the-receipt.md)
 - [The example services refused a CRLF list with generations](crlf-list-deletes-nobody.md)
@@ -218,6 +220,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [One site could have a call denied at its deadline](one-site-denies.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [A right PIN was wrong on a keypad with other digits](digits-of-another-keypad.md) \*
+- [Smart punctuation made a right password wrong](smart-punctuation.md) \*
 - [A password from a file that Windows had saved cost a guess](byte-order-mark-in-a-password.md)
 - [The clients judged a new password differently if it began or ended with U+FEFF or U+0085](clients-trim-differently.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)

@@ -17,7 +17,7 @@ import { canNormalise, type Spelling } from "./protocol/spelling.js";
 import { Passwords, type Request } from "./request.js";
 import { Run } from "./run.js";
 import { Session } from "./session.js";
-import { Places, storeIn } from "./store.js";
+import { Places, itemsOf, storeIn } from "./store.js";
 import { weaknessOf } from "./strength.js";
 import { Typing, type Field } from "./typing.js";
 
@@ -79,7 +79,9 @@ export class Account {
     const ownerIn = ({ id }: Fleet) => ({ fleet: id, account: name });
     const place = settings.keepReceiptsIn;
     const store =
-      typeof place === "string" ? platform.folder?.(place) : place && storeIn(place, platform.spareStorage);
+      typeof place === "string"
+        ? platform.folder?.(place)
+        : place && storeIn(platform.durable?.(place) ?? itemsOf(place), platform.spareStorage);
     const places = new Places((old ? [fleet, old] : [fleet]).map(ownerIn), store, settings.onReceipt);
     const sessionWith = (it: Fleet, platform: Platform, credentials: Credentials) => {
       const site = it.sites[settings.site ?? 0] && settings.site;
@@ -253,6 +255,12 @@ export class Account {
     return this.#doubts.receipt;
   }
 
+  /** The same, once the disk has been read. After a browser's crash, `receipt` may lack a write until this or a call. */
+  async loadReceipt(options?: CallOptions): Promise<string | undefined> {
+    await this.#doubts.loadFromDisk(this.#timed(options));
+    return this.receipt;
+  }
+
   /**
    * After `own_change`, the `Date.now()` of the call whose new password is in force. None if the password is as it was.
    * After `maybe_changed`, that of the latest call whose new password is known to have taken effect, if any. Older
@@ -264,7 +272,7 @@ export class Account {
 
   /**
    * Says that the app has acted on the last result, so that `keepReceiptsIn` may drop what that settled. The next call
-   * says so too. If neither comes, the next process is told of that change once more, at no guess.
+   * says so too. If neither comes, a new account refuses one try for that change, at no guess.
    */
   acknowledge(): void {
     if (!this.#isBusy) this.#doubts.acknowledge();
@@ -364,7 +372,9 @@ export class Account {
     const status = () => this.#timed(options)((call) => this.#session.status(call));
     const counted = (outcome: Outcome) =>
       this.#moving?.withThePresentCount(outcome, status, options?.signal) ?? outcome;
-    return this.#alone<T>(() => this.#doubts.during(name, request, () => work().then(counted)));
+    return this.#alone<T>(() =>
+      this.#doubts.during(name, request, this.#timed(options), () => work().then(counted)),
+    );
   }
 
   /** A `resume` has no request. */

@@ -14,6 +14,7 @@ import { decodeReceipt, encodeReceipt } from "./protocol/receipt.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
 import type { Places } from "./store.js";
+import { confirmWarning, warn, warns } from "./warnings.js";
 
 /** Gives a request a deadline of its own. */
 export type Timed = <T>(run: (call: Call) => Promise<T>) => Promise<T>;
@@ -29,6 +30,7 @@ export class Doubts {
     private readonly places: Places,
     stored?: string | null,
   ) {
+    confirmWarning(this.#name);
     if (stored?.trim()) this.takeUp(stored);
     this.#load();
     for (const it of sessions) it.memos.inherit();
@@ -70,15 +72,25 @@ export class Doubts {
   }
 
   /** Runs a call that may change what is in doubt. To make one shows that the app has had the last result. */
-  async during(name: string, request: Request | undefined, work: () => Promise<Outcome>): Promise<Outcome> {
+  async during(
+    name: string,
+    request: Request | undefined,
+    timed: Timed,
+    work: () => Promise<Outcome>,
+  ): Promise<Outcome> {
+    confirmWarning(this.#name);
     this.acknowledge();
+    const call: Places["call"] = (this.places.call = { receipt: this.keeper?.receipts.text });
+    const unread = this.places.store?.fetch && (await this.#fetch(timed));
     // Another account may have saved a receipt since.
     this.#load();
     for (const it of this.sessions)
       [it.passwordSetAt, it.knewLatest] = [undefined, !!it.receipts.bookmark?.isLatest];
-    this.places.call = { receipt: this.keeper?.receipts.text };
-    const outcome = this.#isLoaded ? await work().catch(toFailure) : toFailure(new Stop("not_saved"));
-    if (this.places.call.hasTurnedDown) this.#unmark();
+    call.receipt = this.keeper?.receipts.text;
+    if (unread && name !== "recover" && name !== "resume") this.turnDown().catch(() => {});
+    const outcome =
+      unread || (this.#isLoaded ? await work().catch(toFailure) : toFailure(new Stop("not_saved")));
+    if (call.hasTurnedDown) this.#unmark();
     this.places.call = undefined;
     const hasSteps = name === "delete" || name === "move" || (name === "enroll" && this.sessions.length > 1);
     if (outcome.result === "unknown" && hasSteps) this.#unfinished.add(name);
@@ -86,7 +98,33 @@ export class Doubts {
     // A repeat that stops short of the fleet which had the first call has settled nothing.
     const isRepeat = request && this.sessions.some((it) => it.repeatedBy(request));
     const isUnresumed = name === "resume" && this.receipt;
-    return isUnresumed || isRepeat || this.#unfinished.has(name) ? inDoubt(outcome) : outcome;
+    if (isUnresumed || isRepeat || this.#unfinished.has(name)) return inDoubt(outcome);
+    if (warns(outcome))
+      warn(this.#name, this.sessions[0].platform, () => this.places.tidy(this.keeper?.receipts.text));
+    return outcome;
+  }
+
+  /** Takes up what the store has on the disk, unless a call is under way, which does so itself. */
+  async loadFromDisk(timed: Timed): Promise<void> {
+    const unread = await this.#fetch(timed);
+    if (this.places.call) return;
+    this.#load();
+    this.#isLoaded &&= !unread;
+  }
+
+  /** Gives the reason if it fails. */
+  #fetch(timed: Timed): Promise<Outcome | undefined> {
+    const fetch = async (call: Call) => {
+      await call.waitFor("not_saved", async () =>
+        this.places.store?.fetch?.().catch(() => call.end("not_saved")),
+      );
+      call.signal.throwIfAborted();
+    };
+    return timed(fetch).then(() => undefined, toFailure);
+  }
+
+  get #name(): string {
+    return this.sessions[0].owner.account;
   }
 
   /** For a write that may never reach a session. One that is invalid has no request. */

@@ -19,6 +19,7 @@ export type Options = {
   onObstacle?: (obstacle: Obstacle, reason: string) => void;
   /**
    * Where the account saves its receipt, and finds it after a restart: `localStorage`, or in Node a folder's path.
+   * What goes to `localStorage` goes to IndexedDB too, so that it outlasts a crash.
    * Accounts and processes may share one. Without this or `onReceipt`, no password can be changed or reset.
    */
   keepReceiptsIn?: Storage | string;

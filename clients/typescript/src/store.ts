@@ -12,6 +12,8 @@ export type Stored = {
   key: string;
   text: string;
   isDamaged: boolean;
+  /** It shows the account's name, in whichever fleet. Those of 0.3.0 and before have none. */
+  mark?: string;
   /** The floor that was told of it under this note. */
   told: (note: string) => number | undefined;
 };
@@ -19,12 +21,13 @@ export type Stored = {
 /**
  * A set of receipts, of any accounts. So no process or tab overwrites another's: it removes only what it has read.
  * Nothing shows whose a damaged one is. So it stays, and each account takes it for its own once, and leaves a note.
- * So does an heir whose fleet file no longer names the predecessor, without which it cannot check the receipt.
+ * So it does a receipt that it cannot check, unless that has another name's mark: the account may have moved from that
+ * one's fleet.
  */
-export type Store = {
+export type Store = Partial<Lagging> & {
   list(): Stored[];
   /** Gives its key. */
-  add(receipt: string): string;
+  add(receipt: string, mark: string): string;
   /**
    * Keeps the floor of a receipt that should have replaced this one, and found no room. This one would have the person
    * warned again, and might pass for the latest write's. It needs no room, and gives the key from then on.
@@ -39,6 +42,24 @@ export type Store = {
   memos: MemoStore;
 };
 
+/** For a store whose disk cannot be reached at once. */
+type Lagging = {
+  /** Reads the disk, for the next `list`. */
+  fetch: () => Promise<void>;
+  /** Settles once all changes so far are on the disk. */
+  flush: () => Promise<void>;
+};
+
+export type Items = Pick<Storage, "getItem" | "setItem" | "removeItem"> &
+  Partial<Lagging> & { keys(): string[] };
+
+export const itemsOf = (storage: Storage): Items => ({
+  keys: () => Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? ""),
+  getItem: (key) => storage.getItem(key),
+  setItem: (key, value) => storage.setItem(key, value),
+  removeItem: (key) => storage.removeItem(key),
+});
+
 export type MemoStore = {
   /** The names that the store's last `list` came across. */
   listed: string[];
@@ -49,8 +70,7 @@ export type MemoStore = {
 
 /** No account can read this. */
 export const DAMAGED = "damaged";
-/** Ends a note that one receipt is this account's, in its fleet's predecessor. */
-const HEIR = ".heir";
+export const MARK_DIGITS = 16;
 const MEMO = "hushvault memo ";
 const [PREFIX, NOTED, FLOOR] = ["hushvault receipt ", "hushvault noted ", "hushvault floor "];
 /** A note's start and a floor, in place of the start of an item's value. */
@@ -59,16 +79,18 @@ const TOLD = /^-([0-9a-f]{8})([0-9a-f]{4})/;
 export const hash = (...parts: (string | Uint8Array)[]): string => bytesToHex(sha256(join(...parts)));
 
 /**
- * A receipt is an item's key, and its hash the value. Release 0.2.0 left the value empty, so there a floor may find no
- * room, and goes to the `spare` storage.
+ * A receipt is an item's key, and its hash and mark the value. Release 0.2.0 left the value empty, so there a floor may
+ * find no room, and goes to the `spare` storage.
  */
-export const storeIn = (storage: Storage, spare?: () => Storage | undefined): Store => ({
+export const storeIn = (storage: Items, spare?: () => Storage | undefined): Store => ({
+  fetch: storage.fetch,
+  flush: storage.flush,
   list() {
-    const keys = Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "");
+    const keys = storage.keys();
     const under = (prefix: string) => keys.filter((it) => it.startsWith(prefix));
     this.memos.listed = under(MEMO).map((it) => it.slice(MEMO.length));
     return under(PREFIX).map((key) => {
-      const [text, value] = [key.slice(PREFIX.length), storage.getItem(key) ?? ""];
+      const [text, value = "", mark] = [key.slice(PREFIX.length), ...(storage.getItem(key) ?? "").split(".")];
       const [start = "", by, floor] = TOLD.exec(value) ?? [];
       const isWhole =
         hasReceiptsShape(text) && [start, start + hash(text).slice(start.length)].includes(value);
@@ -77,11 +99,11 @@ export const storeIn = (storage: Storage, spare?: () => Storage | undefined): St
         succeeds(() => (digits ??= spare?.()?.getItem(FLOOR + note) ?? undefined));
         return digits ? parseInt(digits, 16) : undefined;
       };
-      return { key, text, isDamaged: !isWhole, told };
+      return { key, text, isDamaged: !isWhole, mark, told };
     });
   },
-  add(receipt) {
-    storage.setItem(PREFIX + receipt, hash(receipt));
+  add(receipt, mark) {
+    storage.setItem(PREFIX + receipt, `${hash(receipt)}.${mark}`);
     return PREFIX + receipt;
   },
   tell(key, note, floor) {
@@ -137,6 +159,8 @@ export class Places {
   #known = new Map<string, string>();
   /** The keys to note once a receipt is saved that stands for them too. */
   readonly #damaged = new Set<string>();
+  /** A known one has no mark, and so other accounts would take it for theirs. */
+  #lacksAMark = false;
 
   /** The account has an owner in each of its fleets, the newest first. */
   constructor(
@@ -156,9 +180,9 @@ export class Places {
         const [{ key }, receipt] = [stored, this.#read(stored)];
         if (this.#parse(stored.text)) {
           if (this.#known.get(key) !== receipt) takeUp(receipt);
-          if (!this.#known.has(key)) this.#bequeath(key, stored.text);
+          this.#lacksAMark ||= !this.#known.has(key) && !stored.mark;
           this.#known.set(key, receipt);
-        } else if ((stored.isDamaged || this.#inherits(key)) && !this.#damaged.has(key)) {
+        } else if (!this.#isAStrangers(stored) && !this.#damaged.has(key)) {
           if (this.#notesOf(key).some((it) => this.store!.hasNote(it))) continue;
           takeUp(receipt);
           this.#damaged.add(key);
@@ -171,12 +195,13 @@ export class Places {
     if (this.call) this.call.receipt = text;
     if (this.call?.hasTurnedDown) text = withFloor(text, this.#parse(text)![1], 0);
     this.#replace(text);
+    if (this.store?.flush) await this.store.flush();
     await this.onReceipt?.(text);
   }
 
   /** If this fails the older receipt stays, which only doubts more. */
   tidy(text?: string): void {
-    if (this.#damaged.size > 0 || [...this.#known.values()].join() !== (text ?? ""))
+    if (this.#damaged.size > 0 || this.#lacksAMark || [...this.#known.values()].join() !== (text ?? ""))
       succeeds(() => this.#replace(text));
   }
 
@@ -184,17 +209,12 @@ export class Places {
     return this.owners.map((owner) => noteOf(key, owner));
   }
 
-  /** Notes a receipt of the predecessor's for the heir. If that fails, the next process tries again. */
-  #bequeath(key: string, text: string): void {
-    if (this.#parse(text)?.[1] !== this.owners[0]) succeeds(() => this.store!.addNote(this.#heirsNote(key)));
+  #markOf(text: string): string {
+    return hash(hash(text), this.owners[0]!.account).slice(0, MARK_DIGITS);
   }
 
-  #heirsNote(key: string): string {
-    return noteOf(key, this.owners[0]!) + HEIR;
-  }
-
-  #inherits(key: string): boolean {
-    return this.#notesOf(key).some((it) => this.store!.hasNote(it + HEIR));
+  #isAStrangers({ text, isDamaged, mark }: Stored): boolean {
+    return !isDamaged && mark !== undefined && mark !== this.#markOf(text);
   }
 
   #parse(text: string): [Bookmark, Owner] | undefined {
@@ -217,8 +237,9 @@ export class Places {
     const { store } = this;
     if (!store) return;
     const known = new Map<string, string>();
+    this.#lacksAMark = false;
     try {
-      if (text) known.set(store.add(text), text);
+      if (text) known.set(store.add(text, this.#markOf(text)), text);
     } catch (error) {
       this.#tell(store, ...this.#parse(text!)!);
       throw error;
@@ -228,13 +249,9 @@ export class Places {
     for (const key of this.#damaged) if (close(key, store.addNote)) this.#damaged.delete(key);
     // A receipt with that key may have been damaged before, and may be again.
     for (const key of known.keys()) close(key, store.removeNote);
-    for (const [key, receipt] of known) this.#bequeath(key, receipt);
     // One that will not go stays known. If it were read again, it would have every try refused.
-    for (const [key, old] of this.#known) {
-      if (known.has(key)) continue;
-      if (close(key, () => store.remove(key))) succeeds(() => store.removeNote(this.#heirsNote(key)));
-      else known.set(key, old);
-    }
+    for (const [key, old] of this.#known)
+      if (!known.has(key) && !close(key, () => store.remove(key))) known.set(key, old);
     this.#known = known;
   }
 

@@ -1,5 +1,7 @@
 import { chromium, type Browser } from "playwright-core";
 
-/** `$CHROMIUM` is set by `check`. */
+/** `check` sets it. */
+export const CHROMIUM = process.env.CHROMIUM ?? "/usr/bin/chromium";
+
 export const launch = (...args: string[]): Promise<Browser> =>
-  chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args });
+  chromium.launch({ executablePath: CHROMIUM, args });

@@ -126,6 +126,8 @@ export class FakeFleet {
   quickSites = 0;
   now = 0;
   sessionStorage?: Storage;
+  /** What waits for a result to be shown. */
+  readonly unshown: (() => void)[] = [];
   #timers = new Set<{ at: number; then: () => void }>();
 
   /** Each script is a gateway, and its number is the `site` of what it hears. */
@@ -197,6 +199,7 @@ export class FakeFleet {
 
   readonly #platform: Platform = {
     multiplexes: true,
+    whenShown: (then) => void this.unshown.push(then),
     spareStorage: () => this.sessionStorage,
     now: () => this.now,
     after: (ms, then) => {

@@ -32,6 +32,8 @@ export async function obey(line: string): Promise<string> {
     renew: async () => renew(first),
     folder: async () => ((folder = first), "ok"),
     receipt: async () => receipt,
+    acknowledge: async () => (account.acknowledge(), "ok"),
+    stored: async () => (await account.loadReceipt()) ?? "none",
     resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
     adopt: async () => adopt(hexToBytes(first)),

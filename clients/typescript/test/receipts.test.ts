@@ -1,7 +1,9 @@
 // The saved bookmark: any number of writes in doubt, the places where it is kept, and the receipts of 0.1.0.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import {
+  cpSync,
   existsSync,
   mkdirSync,
   mkdtempSync,
@@ -18,6 +20,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { join } from "../src/protocol/primitives.js";
 import { decodeReceipt, encodeReceipt } from "../src/protocol/receipt.js";
+import { itemsOf } from "../src/store.js";
 import { OWNER, PEPPER, credentialsWith, type Heard } from "./fake-fleet.js";
 import {
   KEY,
@@ -49,6 +52,23 @@ function newFolder(t: TestContext): string {
   const folder = mkdtempSync(`${tmpdir()}/hushvault-receipts-`);
   t.after(() => rmSync(folder, { recursive: true }));
   return `${folder}/receipts`;
+}
+
+function fileName(receipt: string, account = "ana"): string {
+  const stem = bytesToHex(sha256(join(receipt)));
+  return `${stem}.${bytesToHex(sha256(join(stem, account))).slice(0, 16)}.receipt`;
+}
+
+/** What the next process finds if this one is killed now. */
+function afterAKill(t: TestContext, place: Storage | string): Storage | string {
+  if (typeof place === "string") {
+    const folder = newFolder(t);
+    cpSync(place, folder, { recursive: true });
+    return folder;
+  }
+  const [storage, items] = [newStorage(), itemsOf(place)];
+  for (const key of items.keys()) storage.setItem(key, items.getItem(key)!);
+  return storage;
 }
 
 test("whichever of twelve resets in doubt arrives, the old password is not tried", async (t) => {
@@ -120,12 +140,13 @@ test("no write leaves before its receipt is stored", async (t) => {
 });
 
 test("a store keeps a receipt until the app has acted on the result", async (t) => {
-  for (const keepReceiptsIn of [newStorage(), newFolder(t)]) {
+  for (let keepReceiptsIn of [newStorage(), newFolder(t)]) {
     const phone = new Phone();
     const restart = () => phone.restart({ keepReceiptsIn, onReceipt: undefined });
     restart();
     assert.equal(await phone.ask(change), "changed");
     for (const _ of [1, 2]) {
+      keepReceiptsIn = afterAKill(t, keepReceiptsIn);
       restart();
       assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
       await phone.ask((account) => account.status());
@@ -135,13 +156,97 @@ test("a store keeps a receipt until the app has acted on the result", async (t) 
   }
 });
 
+// See journal/bugs/refused-until-acknowledged.md.
+test("a try is refused once though the app never acknowledges", async (t) => {
+  for (const isShown of [true, false]) {
+    for (const place of [newStorage(), newFolder(t)]) {
+      const phone = new Phone();
+      for (const [request, expected] of [
+        [change, "changed"],
+        [recover(NEW), "refused earlier_change"],
+      ] as const) {
+        phone.restart({ keepReceiptsIn: place });
+        assert.equal(await phone.ask(request), expected);
+      }
+      if (isShown) phone.fleet.unshown.forEach((it) => it());
+      phone.restart({ keepReceiptsIn: isShown ? afterAKill(t, place) : place });
+      assert.equal(await phone.ask(recover(NEW)), "key 10");
+    }
+  }
+});
+
+test("a refusal that is shown late does not acknowledge a later write", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(change, "lose");
+  assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
+  assert.equal(await phone.ask(reset(OLD)), "changed");
+  phone.fleet.unshown.forEach((it) => it());
+  assert.ok(phone.restart({ keepReceiptsIn: afterAKill(t, keepReceiptsIn) }).receipt);
+});
+
+test("in Node a result counts as shown unless an exception or a signal ends the process", () => {
+  const platform = new URL("../src/platform/node.js", import.meta.url).href;
+  const start = `import { platformFor } from "${platform}"; platformFor().whenShown(() => console.log("shown"));`;
+  const kill = `process.kill(process.pid, "SIGKILL")`;
+  for (const [end, said] of [
+    ["", "shown\n"],
+    ["process.exit(1)", "shown\n"],
+    [`setTimeout(() => ${kill}, 1500)`, "shown\n"],
+    ["throw new Error()", ""],
+    ["Promise.reject(new Error())", ""],
+    [kill, ""],
+  ]) {
+    const { stdout } = spawnSync(process.execPath, ["--input-type=module", "-e", start + end]);
+    assert.equal(String(stdout), said, end);
+  }
+});
+
+// See journal/bugs/receipt-of-a-dropped-fleet.md.
+test("a receipt of an unknown fleet refuses one try, unless it has another name's mark", async (t) => {
+  const writer = new Phone();
+  await writer.doubt(change, "lose");
+  const text = encodeReceipt(decodeReceipt(writer.receipt!, OWNER)!, {
+    ...OWNER,
+    fleet: sha256(OWNER.fleet),
+  });
+  for (const [name, first] of [
+    [fileName(text), "refused maybe_changed"],
+    [fileName(text).replace(/\..*\./, "."), "refused maybe_changed"],
+    [fileName(text, "ben"), "key 10"],
+  ] as const) {
+    const [storage, folder] = [newStorage(), newFolder(t)];
+    storage.setItem(`hushvault receipt ${text}`, name.replace(".receipt", ""));
+    mkdirSync(folder);
+    writeFileSync(`${folder}/${name}`, text);
+    for (const keepReceiptsIn of [storage, folder]) {
+      const phone = new Phone();
+      for (const expected of [first, "key 10"]) {
+        phone.restart({ keepReceiptsIn });
+        assert.equal(await phone.ask(recover(OLD)), expected);
+      }
+    }
+  }
+});
+
+test("a receipt with no mark is read whole, and gets one", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
+  await phone.doubt(change, "lose");
+  const name = fileName(phone.receipt!);
+  mkdirSync(keepReceiptsIn);
+  writeFileSync(`${keepReceiptsIn}/${name.replace(/\..*\./, ".")}`, phone.receipt!);
+  phone.restart({ keepReceiptsIn });
+  assert.equal(await phone.ask(resume), "changed");
+  assert.deepEqual(readdirSync(keepReceiptsIn), [name]);
+});
+
 test("accounts that share a store hear of each other's writes, and leave a stranger's receipt alone", async (t) => {
   const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
   const otherTab = phone.restart({ keepReceiptsIn });
   phone.restart({ keepReceiptsIn });
   await phone.doubt(change, "lose");
   const strangers = encodeReceipt(decodeReceipt(phone.receipt!, OWNER)!, { ...OWNER, account: "ben" });
-  const file = `${bytesToHex(sha256(join(strangers)))}.receipt`;
+  const file = fileName(strangers, "ben");
   writeFileSync(`${keepReceiptsIn}/${file}`, strangers);
   phone.account = otherTab;
   assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
@@ -256,7 +361,7 @@ test("a receipt that is damaged in its store refuses one try, and not all", asyn
     (it: string) => it.slice(0, 40),
     () => "",
   ]) {
-    for (const keepReceiptsIn of [newStorage(), newFolder(t)]) {
+    for (let keepReceiptsIn of [newStorage(), newFolder(t)]) {
       const phone = new Phone();
       phone.restart({ keepReceiptsIn });
       await phone.doubt(change, "lose");
@@ -270,6 +375,7 @@ test("a receipt that is damaged in its store refuses one try, and not all", asyn
       }
       // The first process ends before the person has seen anything.
       for (const _ of [1, 2]) {
+        keepReceiptsIn = afterAKill(t, keepReceiptsIn);
         phone.restart({ keepReceiptsIn });
         assert.equal(await phone.ask(recover(OLD)), "refused maybe_changed");
       }
@@ -280,11 +386,10 @@ test("a receipt that is damaged in its store refuses one try, and not all", asyn
   }
 });
 
-test("a receipt that release 0.2.0 left in the storage is read, and a stranger's is no damage", async () => {
+test("a receipt that release 0.2.0 left in the storage is read", async () => {
   const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
   await phone.doubt(change, "lose");
-  const strangers = encodeReceipt(decodeReceipt(phone.receipt!, OWNER)!, { ...OWNER, account: "ben" });
-  for (const it of [phone.receipt, strangers]) keepReceiptsIn.setItem(`hushvault receipt ${it}`, "");
+  keepReceiptsIn.setItem(`hushvault receipt ${phone.receipt}`, "");
   phone.restart({ keepReceiptsIn });
   assert.equal(await phone.ask(resume), "changed");
 });
@@ -398,9 +503,7 @@ test("a damaged file on a full disk refuses one try, and not all", async (t) => 
   for (const expected of ["refused maybe_changed", "refused maybe_changed", "key 10"]) {
     const first = phone.restart({ keepReceiptsIn }).receipt!;
     assert.equal(await phone.ask(recover(OLD)), expected);
-    const paths = [first, phone.account.receipt!].map(
-      (it) => `${keepReceiptsIn}/${bytesToHex(sha256(join(it)))}.receipt`,
-    );
+    const paths = [first, phone.account.receipt!].map((it) => `${keepReceiptsIn}/${fileName(it)}`);
     if (existsSync(paths[1]!)) phone.account.acknowledge();
     for (const path of paths) {
       rmSync(path, { force: true, recursive: true });
@@ -415,7 +518,7 @@ test("a full disk keeps the receipt that the last release reads", async (t) => {
   await phone.doubt(change, "hold");
   const receipt = phone.account.receipt!;
   writeFileSync(`${keepReceiptsIn}/any.receipt`, "");
-  const blocked = `${bytesToHex(sha256(join(phone.restart({ keepReceiptsIn }).receipt!)))}.receipt`;
+  const blocked = fileName(phone.restart({ keepReceiptsIn }).receipt!);
   mkdirSync(`${keepReceiptsIn}/${blocked}`);
   phone.account.acknowledge();
   const readable = readdirSync(keepReceiptsIn).filter((it) => it.endsWith(".receipt") && it !== blocked);
@@ -436,7 +539,7 @@ test("several writes in doubt in a full store refuse one process, and not all", 
       // A folder that has the next receipt's name leaves no room for it. The note keeps it from passing for damage.
       const next = encodeReceipt({ ...decodeReceipt(phone.receipt!, OWNER)!, floor: 2 }, OWNER);
       const name = `${bytesToHex(sha256(join(next)))}.receipt`;
-      mkdirSync(`${keepReceiptsIn}/${name}`);
+      mkdirSync(`${keepReceiptsIn}/${fileName(next)}`);
       writeFileSync(`${keepReceiptsIn}/${bytesToHex(sha256(join(name, OWNER.fleet, "ana")))}.noted`, "");
     } else fill(keepReceiptsIn);
     const inANewProcess = async () => {

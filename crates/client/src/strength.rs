@@ -296,10 +296,14 @@ mod tests {
     /// See journal/bugs/smart-punctuation.md.
     #[test]
     #[should_panic(expected = "known issue")]
-    fn a_space_that_a_keyboard_adds_to_an_enrolled_password_does_not_count() {
-        let [enrolled, typed] = ["plum-tree-41!", "plum-tree-41\u{202f}!"].map(Password::new);
-        assert_eq!(Strength::default().check(&enrolled), Ok(()));
-        assert_eq!(enrolled.expose(), typed.expose(), "known issue");
+    fn a_password_that_is_enrolled_is_the_same_on_every_keyboard() {
+        let pairs = [
+            ["plum--tree-41", "plum—tree-41"],
+            ["plum\"tree\"41", "plum«tree»41"],
+            ["plum-tree-41!", "plum-tree-41\u{202f}!"],
+        ];
+        let mut pairs = pairs.iter().map(|it| it.map(Password::new));
+        assert!(pairs.any(|[a, b]| a.expose() == b.expose()), "known issue");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 import { sealOpen, type SealedCall } from "../protocol/envelope.js";
-import { clock, type Platform } from "./platform.js";
+import { durable } from "./browser-items.js";
+import { SHOWN_WITHIN_MS, clock, type Platform } from "./platform.js";
 import { stretcher } from "./stretcher.js";
 import type { Reply } from "./worker.js";
 
@@ -48,10 +49,18 @@ const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
     .finally(() => done.abort());
 };
 
+/** The second frame begins once the first is painted. A hidden tab has no frames, and nobody has seen its result. */
+function whenShown(then: () => void): void {
+  if ("document" in globalThis) requestAnimationFrame(() => requestAnimationFrame(then));
+  else setTimeout(then, SHOWN_WITHIN_MS);
+}
+
 export function platformFor(_gatewayRoots?: string): Platform {
   return {
     ...clock,
     multiplexes: true,
+    durable,
+    whenShown,
     spareStorage: () => sessionStorage,
     ...stretching,
     sealOpen: sealInWorker,

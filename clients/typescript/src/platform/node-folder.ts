@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { hash, type MemoStore, type Store, type Stored } from "../store.js";
+import { MARK_DIGITS, hash, type MemoStore, type Store, type Stored } from "../store.js";
 
 const [ENDING, TOLD, NOTED] = [".receipt", ".told", ".noted"];
 
@@ -11,12 +11,12 @@ export const folder = (path: string): Store => ({
   list() {
     return list(path, this.memos, []);
   },
-  add(receipt) {
+  add(receipt, mark) {
     fs.mkdirSync(path, { recursive: true });
     const draft = `${randomUUID()}.draft`;
     try {
       sync(fs.openSync(join(path, draft), "wx"), receipt);
-      return rename(path, draft, hash(receipt) + ENDING);
+      return rename(path, draft, `${hash(receipt)}.${mark}${ENDING}`);
     } finally {
       fs.rmSync(join(path, draft), { force: true });
     }
@@ -27,7 +27,8 @@ export const folder = (path: string): Store => ({
       fs.writeFileSync(join(path, told), "");
       syncFolder(path);
     } catch {
-      name = rename(path, name, `${name.split(".")[0]}.${told}${ENDING}`);
+      const parts = [name.split(".")[0], markIn(name), told];
+      name = rename(path, name, parts.filter(Boolean).join(".") + ENDING);
     }
     untell(path, note, told);
     return name;
@@ -62,10 +63,12 @@ function list(path: string, memos: MemoStore, gone: string[]): Stored[] {
     }
     const told = (note: string) =>
       new RegExp(`${note}\\.(\\d{1,5})\\${TOLD}`).exec(notes)?.slice(1).map(Number)[0];
-    found.push({ key, text, isDamaged: !key.startsWith(hash(text)), told });
+    found.push({ key, text, isDamaged: !key.startsWith(hash(text)), mark: markIn(key), told });
   }
   return found;
 }
+
+const markIn = (name: string) => name.split(".", 2).find((it, at) => at === 1 && it.length === MARK_DIGITS);
 
 function namesIn(path: string): string[] {
   try {

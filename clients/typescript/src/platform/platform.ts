@@ -4,7 +4,7 @@ import type { SealedCall } from "../protocol/envelope.js";
 import type { Fleet, Stretching } from "../protocol/fleet.js";
 import type { Open } from "../protocol/messages.js";
 import type { Job } from "../protocol/password.js";
-import type { Store } from "../store.js";
+import type { Items, Store } from "../store.js";
 
 export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 
@@ -22,6 +22,10 @@ export type Platform = {
   sealOpen?(fleet: Pick<Fleet, "id" | "key">, open: Open): Promise<SealedCall>;
   /** A browser has no folders. */
   folder?(path: string): Store;
+  /** The storage's items, kept so that they outlast a crash, unless the platform has no such way for that storage. */
+  durable?(storage: Storage): Items | undefined;
+  /** Calls back once the app has had time to show the result that it is being given, and has not failed. */
+  whenShown(then: () => void): void;
   /** A storage with a quota of its own, which outlasts a reload. It may throw. */
   spareStorage?: () => Storage | undefined;
   /** In milliseconds. */
@@ -29,6 +33,9 @@ export type Platform = {
   /** Gives a function that cancels the timer. */
   after(ms: number, then: () => void): () => void;
 };
+
+/** Where nothing tells when a result is on the screen. */
+export const SHOWN_WITHIN_MS = 1000;
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 

@@ -33,7 +33,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 /// Keep it for as long as the password screen is shown: it holds the ticket and the connections that make the
 /// next try quick, and recognises a password that is typed again, which is then no second guess. Then drop it.
 ///
-/// It starts no task, and threads only to stretch. Dropping a call's future stops the call, though not what has already been sent.
+/// It starts no task, and threads only to stretch or to tidy its receipts. Dropping a call's future stops the call, though not what has already been sent.
 pub struct Account {
     session: Session,
     stretcher: Stretcher,
@@ -134,7 +134,7 @@ impl Account {
     }
 
     /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. The
-    /// next call does this too. Until then a new account takes that write to be in doubt, which costs no guess.
+    /// next call does this too. If neither comes, a new account refuses one try for that write, which costs no guess.
     ///
     /// Gives false if the folder has kept such a receipt all the same.
     pub fn acknowledge(&mut self) -> bool {

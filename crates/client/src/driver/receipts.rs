@@ -4,18 +4,19 @@
 //! those that it has read or made. It gets that name only once it is whole, so one that fails its check is damaged.
 //!
 //! ```text
-//! HASH.receipt       a receipt, of any account
+//! HASH.MARK.receipt  a receipt; the mark shows its account's name, in whichever fleet
 //! NOTE.noted         empty: one account has a receipt that stands for one damaged file, or needs none
-//! NOTE.heir.noted    empty: one file is this account's, in its fleet's predecessor
 //! NOTE.FLOOR.told    empty: one account found no room for the receipt that should replace one file, and it had this floor
 //! ```
 //!
-//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once. So does an heir
-//! whose fleet file no longer names the predecessor, without which it cannot check the receipt.
+//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once. So it does a
+//! receipt that it cannot check, unless that has another name's mark: the account may have moved from that one's fleet.
 //!
 //! A file that cannot be replaced doubts more than its successor, but for two things: it would have the person warned
 //! again, and may pass for the latest write's. A `.told` file mends both, and needs no room. If not even that can be
 //! made, its name goes into the receipt's own, where release 0.2.0 no longer finds that receipt.
+
+mod warning;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -27,12 +28,14 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Binding;
 use sha2::{Digest, Sha256};
 
+pub use self::warning::Screen;
+use self::warning::Warning;
 use crate::machine::Bookmark;
 
 const ENDING: &str = ".receipt";
 const TOLD: &str = ".told";
 const NOTED: &str = ".noted";
-const HEIR: &str = ".heir.noted";
+const MARK_DIGITS: usize = 16;
 /// No account can read this.
 const DAMAGED: &str = "damaged";
 
@@ -45,6 +48,7 @@ pub struct Receipts(Arc<Mutex<Places>>);
 struct Places {
     folder: Option<Folder>,
     callback: Option<Callback>,
+    warning: Option<Warning>,
 }
 
 struct Folder {
@@ -73,6 +77,7 @@ impl std::fmt::Debug for Receipts {
 
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
+        self.confirm_warning();
         let (known, damaged, seen, others) = Default::default();
         self.lock().folder = Some(Folder {
             path,
@@ -90,6 +95,7 @@ impl Receipts {
 
     /// The receipts that have appeared in the folder since the last look, and may be the account's in any of its fleets.
     pub fn load(&self) -> io::Result<Vec<String>> {
+        self.confirm_earlier_warnings();
         (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), Folder::load)
     }
 
@@ -102,29 +108,24 @@ impl Receipts {
 
     /// No other thread saves between the making of the receipt and its saving.
     pub fn save(&self, make: impl FnOnce() -> Option<String>) -> io::Result<()> {
-        let Places { folder, callback } = &mut *self.lock();
+        let places = &mut *self.lock();
         let Some(receipt) = &make() else {
             return Ok(());
         };
-        if let Some(folder) = folder {
+        places.warning = None;
+        if let Some(folder) = &mut places.folder {
             let saved = folder.replace(Some(receipt));
             saved.inspect_err(|_| drop(folder.tell(receipt)))?;
         }
-        callback.iter_mut().for_each(|keep| keep(receipt));
+        places.callback.iter_mut().for_each(|keep| keep(receipt));
         Ok(())
     }
 
     /// Gives false if the folder doubts more than this receipt, which is safe.
     pub fn tidy(&self, receipt: Option<String>) -> bool {
-        (self.lock().folder.as_mut()).is_none_or(|folder| {
-            let name = receipt.as_ref().map(|it| hash(it) + ENDING);
-            let is_tidy = |it: &Folder| it.damaged.is_empty() && it.known == name.as_slice();
-            is_tidy(folder)
-                || match folder.replace(receipt.as_deref()) {
-                    Ok(()) => is_tidy(folder),
-                    Err(_) => receipt.is_some_and(|it| folder.tell(&it).is_ok()),
-                }
-        })
+        let places = &mut *self.lock();
+        places.warning = None;
+        (places.folder.as_mut()).is_none_or(|folder| folder.tidy(receipt.as_deref()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Places> {
@@ -137,14 +138,13 @@ impl Folder {
         let mut new = Vec::new();
         for (name, told, text) in self.unseen_files()? {
             let own = self.parse(&text);
-            let has = |ending| {
-                (self.bindings.iter()).any(|it| self.path.join(note(&name, it) + ending).exists())
-            };
-            self.bequeath(&name, &text);
+            let is_noted = |it| self.path.join(note(&name, it) + NOTED).exists();
+            let [marked, unmarked] = [self.name_of(&text), hash(&text) + ENDING];
+            let is_a_strangers = name.starts_with(&hash(&text))
+                && mark(&name).is_some_and(|it| Some(it) != mark(&marked));
             let list = match own {
                 Some(_) => &mut self.known,
-                None if name.starts_with(&hash(&text)) && !has(HEIR) => continue,
-                None if has(NOTED) => continue,
+                None if is_a_strangers || self.bindings.iter().any(is_noted) => continue,
                 None => &mut self.damaged,
             };
             list.retain(|it| *it != name);
@@ -158,7 +158,7 @@ impl Folder {
                     bookmark.receipt(&self.bindings[fleet])
                 }
                 (Some((mut bookmark, fleet)), None) => {
-                    bookmark.is_latest &= name == hash(&text) + ENDING;
+                    bookmark.is_latest &= name == marked || name == unmarked;
                     bookmark.receipt(&self.bindings[fleet])
                 }
                 (None, None) => DAMAGED.into(),
@@ -174,15 +174,20 @@ impl Folder {
         bindings.find_map(|(it, number)| Some((Bookmark::parse(receipt, it)?, number)))
     }
 
-    /// Notes a receipt of the predecessor's for the heir. If that fails, the next process tries again.
-    fn bequeath(&self, file: &str, receipt: &str) {
-        if let Some((_, 1)) = self.parse(receipt) {
-            File::create(self.heirs_note(file)).ok();
-        }
+    fn name_of(&self, receipt: &str) -> String {
+        let stem = hash(receipt);
+        let mark = hash(stem.clone() + self.bindings[0].account.as_str());
+        format!("{stem}.{}{ENDING}", &mark[..MARK_DIGITS])
     }
 
-    fn heirs_note(&self, file: &str) -> PathBuf {
-        self.path.join(note(file, &self.bindings[0]) + HEIR)
+    fn tidy(&mut self, receipt: Option<&str>) -> bool {
+        let name = receipt.map(|it| self.name_of(it));
+        let is_tidy = |it: &Self| it.damaged.is_empty() && it.known == name.as_slice();
+        is_tidy(self)
+            || match self.replace(receipt) {
+                Ok(()) => is_tidy(self),
+                Err(_) => receipt.is_some_and(|it| self.tell(it).is_ok()),
+            }
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -248,10 +253,7 @@ impl Folder {
         self.known.retain(|it| Some(it) != name.as_ref());
         let goes =
             |old: &mut String| !fs::remove_file(path.join(old)).is_err_and(|it| !is_gone(&it));
-        for old in Vec::from_iter(self.known.extract_if(.., goes)) {
-            fs::remove_file(self.heirs_note(&old)).ok();
-            over.push(old);
-        }
+        over.extend(self.known.extract_if(.., goes));
         over.extend(name.clone());
         self.forget_floors(&over, &self.names().unwrap_or_default());
         self.known.extend(name.clone());
@@ -269,7 +271,7 @@ impl Folder {
     /// Gives the file's name.
     fn write(&self, receipt: &str) -> io::Result<String> {
         fs::create_dir_all(&self.path)?;
-        let name = hash(receipt) + ENDING;
+        let name = self.name_of(receipt);
         let draft = self
             .path
             .join(format!("{:x}.draft", rand::random::<u128>()));
@@ -280,7 +282,6 @@ impl Folder {
             fs::rename(&draft, self.path.join(&name))
         };
         write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        self.bequeath(&name, receipt);
         self.sync().map(|()| name)
     }
 
@@ -298,7 +299,8 @@ impl Folder {
             earlier.retain(|it| *it != told);
             let mut made = File::create(self.path.join(&told)).map(drop);
             if let Some(known) = self.known.get_mut(at).filter(|_| made.is_err()) {
-                let renamed = format!("{}.{told}{ENDING}", stem(&file));
+                let mark = mark(&file).map(|it| format!("{it}.")).unwrap_or_default();
+                let renamed = format!("{}.{mark}{told}{ENDING}", stem(&file));
                 made = fs::rename(self.path.join(&file), self.path.join(&renamed));
                 if made.is_ok() {
                     (*known, file) = (renamed.clone(), renamed);
@@ -330,6 +332,11 @@ fn hash(bytes: impl AsRef<[u8]>) -> String {
 
 fn stem(file: &str) -> &str {
     file.split_once('.').map_or(file, |(stem, _)| stem)
+}
+
+/// Files of 0.3.0 and before have none.
+fn mark(file: &str) -> Option<&str> {
+    file.split('.').nth(1).filter(|it| it.len() == MARK_DIGITS)
 }
 
 /// Names one account's notes on one file, which it goes on doing if that is renamed.

@@ -81,7 +81,12 @@ impl Watch {
         if has_begun && watched.took_effect {
             (watched.is_in_doubt, watched.has_doubts) = (true, true);
         }
+        let unheard = watched.receipts[Lost::Outcome as usize].clone();
+        let places = watched.places.clone();
         drop(watched);
+        if has_begun {
+            places.withdraw_warning(unheard.as_deref());
+        }
         self.may_be_committed()
     }
 

@@ -504,8 +504,10 @@ async fn a_folder_keeps_the_receipt_until_the_person_has_seen_the_outcome() {
         change(&mut network.process(folder.path())).await.name(),
         "changed"
     );
-    let outcome = change(&mut network.process(folder.path())).await;
+    let mut later = network.process(folder.path());
+    let outcome = change(&mut later).await;
     assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
+    crash(later);
     assert_eq!(change(&mut older).await.name(), "refused");
     older.acknowledge();
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
@@ -587,7 +589,10 @@ async fn a_damaged_file_in_the_folder_refuses_one_try_and_not_all() {
             let mut account = network.process(folder.path());
             let outcome = account.recover(Password::new(PASSWORD)).await;
             assert!(is_refused(&outcome, Obstacle::MaybeChanged), "{outcome}");
-            assert!(!is_seen || account.acknowledge());
+            match is_seen {
+                true => assert!(account.acknowledge()),
+                false => crash(account),
+            }
         }
         let mut account = network.process(folder.path());
         assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
@@ -620,8 +625,7 @@ async fn a_damaged_file_on_a_full_disk_refuses_one_try_and_not_all() {
         let mut account = network.process(folder.path());
         let first = account.receipt().unwrap();
         assert_eq!(account.recover(Password::new(NEXT)).await.name(), expected);
-        let names = [first, account.receipt().unwrap()]
-            .map(|it| hex::encode(Sha256::digest(it)) + ".receipt");
+        let names = [first, account.receipt().unwrap()].map(|it| file_name(&it, "ana"));
         let paths = names.map(|it| folder.path().join(it));
         if paths[1].exists() {
             account.acknowledge();
@@ -633,12 +637,105 @@ async fn a_damaged_file_on_a_full_disk_refuses_one_try_and_not_all() {
     }
 }
 
+fn file_name(receipt: &str, account: &str) -> String {
+    let stem = hex::encode(Sha256::digest(receipt));
+    let mark = hex::encode(&Sha256::digest(stem.clone() + account)[..8]);
+    format!("{stem}.{mark}.receipt")
+}
+
+/// See journal/bugs/receipt-of-a-dropped-fleet.md.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_of_an_unknown_fleet_refuses_one_try_unless_it_is_another_names() {
+    let receipt = format!("0580{}", "01".repeat(57));
+    let unmarked = hex::encode(Sha256::digest(&receipt)) + ".receipt";
+    for (name, first) in [
+        (file_name(&receipt, "ana"), "refused"),
+        (unmarked, "refused"),
+        (file_name(&receipt, "ben"), "key"),
+    ] {
+        let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(&name), &receipt).unwrap();
+        for expected in [first, "key"] {
+            let mut account = network.process(folder.path());
+            let outcome = account.recover(Password::new(PASSWORD)).await;
+            assert_eq!(outcome.name(), expected);
+        }
+        assert!(folder.path().join(name).exists());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_with_no_mark_is_read_whole_and_gets_one() {
+    let (network, folder, file) = unheard_change().await;
+    let unmarked = hex::encode(Sha256::digest(fs::read(&file).unwrap())) + ".receipt";
+    fs::rename(&file, folder.path().join(&unmarked)).unwrap();
+    let mut account = network.process(folder.path());
+    let outcome = account.resume(&account.receipt().unwrap()).await;
+    assert_eq!(outcome.name(), "changed");
+    assert!(file.exists() && !folder.path().join(unmarked).exists());
+}
+
+/// The app fails before it has shown the latest outcome.
+fn crash(account: Account) {
+    let app = std::panic::AssertUnwindSafe(move || {
+        let _account = account;
+        std::panic::resume_unwind(Box::new(()))
+    });
+    std::panic::catch_unwind(app).unwrap_err();
+}
+
+/// See journal/bugs/refused-until-acknowledged.md.
+#[tokio::test(start_paused = true)]
+async fn a_try_is_refused_once_though_the_app_never_acknowledges() {
+    for sign in ["a drop", "another account", "time"] {
+        let (network, folder, file) = unheard_change().await;
+        let mut warned = network.process(folder.path());
+        let outcome = warned.recover(Password::new(NEXT)).await;
+        assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
+        assert!(
+            file.exists(),
+            "a process that is killed now must warn again"
+        );
+        let _kept = (sign != "a drop").then_some(warned);
+        let began = std::time::Instant::now();
+        while sign == "time" && file.exists() && began.elapsed().as_secs() < 60 {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        assert_eq!(file.exists(), sign == "another account", "{sign}");
+        let mut account = network.process(folder.path());
+        assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_that_the_person_has_not_seen_is_given_again() {
+    for fate in ["a crash", "a cancel", "a cancel that is told late"] {
+        let (network, folder, _) = unheard_change().await;
+        let mut account = network.process(folder.path());
+        let watch = account.watch();
+        let outcome = account.recover(Password::new(PASSWORD)).await;
+        assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
+        match fate {
+            "a crash" => crash(account),
+            "a cancel" => drop((watch.outcome_was_lost(), account)),
+            _ => {
+                drop(account);
+                watch.outcome_was_lost();
+            }
+        }
+        let mut account = network.process(folder.path());
+        let outcome = account.recover(Password::new(PASSWORD)).await;
+        assert_eq!(outcome.name(), "refused", "{fate}");
+    }
+}
+
 /// A folder that has a receipt's name leaves no room for it. The note keeps that from passing for a damaged receipt.
 fn leave_no_room(folder: &Path, receipt: &str) {
     let name = hex::encode(Sha256::digest(receipt)) + ".receipt";
     let note = Sha256::digest([name.as_bytes(), &FLEET.0, b"ana"].concat());
     fs::write(folder.join(hex::encode(note) + ".noted"), "").unwrap();
-    fs::create_dir(folder.join(name)).unwrap();
+    fs::create_dir(folder.join(file_name(receipt, "ana"))).unwrap();
 }
 
 /// See journal/bugs/a-brief-receipt-hides-a-doubt.md.

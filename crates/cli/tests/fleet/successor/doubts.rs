@@ -166,10 +166,8 @@ async fn a_receipt_guards_the_password_after_the_file_has_dropped_its_fleet() {
 
 #[tokio::test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn a_receipt_guards_the_password_though_no_file_has_named_both_fleets() {
-    let is_spared = is_spared_by_the_successors_own_file(false).await;
-    assert!(is_spared, "known issue");
+    assert!(is_spared_by_the_successors_own_file(false).await);
 }
 
 /// See `journal/bugs/account-clings-to-a-dead-fleet.md`.

@@ -13,6 +13,7 @@ use hushvault_protocol::Version;
 
 use super::Account;
 use super::moving::{in_doubt, is_gone};
+use crate::driver::receipts::Screen;
 use crate::driver::watch::Lost;
 use crate::machine::{AppRequest, Bookmark, Memory, Session};
 use crate::{Obstacle, Outcome};
@@ -35,6 +36,7 @@ pub(super) struct Doubts {
     /// The one that the latest outcome has ended, unless that is lost.
     finished: Option<Steps>,
     pub password_set_at: Option<u64>,
+    _screen: Screen,
 }
 
 /// The app's latest call.
@@ -234,6 +236,9 @@ impl Account {
         if !self.is_watched {
             self.sessions_mut().for_each(|it| it.outcome_arrived(true));
         }
+        if warns(&outcome) {
+            self.receipts.warn(self.receipt());
+        }
         outcome
     }
 
@@ -288,6 +293,7 @@ impl Account {
 
     pub(super) fn save_receipts(&mut self) {
         let (receipts, watch) = (self.receipts.clone(), self.watch.clone());
+        self.doubts._screen = Screen(receipts.clone());
         for session in self.sessions_mut() {
             session.on_receipt(watch.saver(receipts.clone(), session.binding().clone()));
         }
@@ -304,6 +310,17 @@ impl Account {
     fn other(&mut self) -> &mut Session {
         &mut self.moving.as_mut().expect("it has a predecessor").session
     }
+}
+
+/// Whether it tells the person, in place of a try, that the password may be another now.
+fn warns(outcome: &Outcome) -> bool {
+    use Obstacle::{EarlierChange, MaybeChanged, Overtaken, OwnChange};
+    matches!(
+        outcome,
+        Outcome::Refused {
+            reason: EarlierChange | OwnChange | MaybeChanged | Overtaken
+        }
+    )
 }
 
 fn took_effect(outcome: &Outcome) -> bool {
