@@ -3,7 +3,7 @@
 import { PREMATURE } from "./generations.js";
 import { DENIALS, OBJECTIONS, OBSTACLES, type Outcome } from "./outcome.js";
 import { EMPTY } from "./protocol/password.js";
-import { TOO_COMMON, TOO_EMPTY, TOO_SHORT } from "./strength.js";
+import { KEYBOARD_BOUND, TOO_COMMON, TOO_EMPTY, TOO_SHORT } from "./strength.js";
 
 /** The released outcomes carry only their sentence, so it is looked up among the values that it was made from. */
 const CODES = [
@@ -19,6 +19,7 @@ const CODES = [
   [TOO_EMPTY, "empty_password"],
   [TOO_COMMON, "common_password"],
   [TOO_SHORT, "short_password"],
+  [KEYBOARD_BOUND, "keyboard_password"],
   [OBJECTIONS.other_key, "other_key"],
   [OBJECTIONS.too_many_changes, "too_many_changes"],
   [OBJECTIONS.moved, "moved"],

@@ -61,6 +61,8 @@ export const DEFAULT_BITS = 20;
 export const TOO_EMPTY = "the new password is empty; choose one";
 export const TOO_COMMON = "that password is too common; choose another";
 export const TOO_SHORT = "that password is too short";
+export const KEYBOARD_BOUND =
+  'some keyboards change quotation marks, double or long dashes, and the spaces in "a  b", "a. b" or "a ?"; leave those out of the password';
 
 /** `reason` is in words for the person who chose the password. */
 export type Weakness = ({ kind: "empty" | "common" | "keyboard" } | { kind: "short"; more: number }) & {
@@ -76,9 +78,7 @@ export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness
     return { kind: "common", reason: TOO_COMMON };
   }
   if (LONG_DASH.test(normalised(password, "nfkc")) || REWRITTEN.some((it) => it.test(typed))) {
-    const reason =
-      'some keyboards change quotation marks, double or long dashes, and the spaces in "a  b", "a. b" or "a ?"; leave those out of the password';
-    return { kind: "keyboard", reason };
+    return { kind: "keyboard", reason: KEYBOARD_BOUND };
   }
   const alphabet = CLASSES.reduce((sum, [members, size]) => sum + (members.test(typed) ? size : 0), 0);
   const more = Math.ceil(leastBits / Math.log2(alphabet)) - [...typed].length;

@@ -38,6 +38,7 @@ fn code_of(reason: &str) -> Option<&'static str> {
         (&Weakness::Empty, "empty_password"),
         (&Weakness::Common, "common_password"),
         (&short, "short_password"),
+        (&Weakness::Keyboard, "keyboard_password"),
         (&Objection::OtherKey, "other_key"),
         (&Objection::TooManyChanges, "too_many_changes"),
         (&Objection::Moved, "moved"),

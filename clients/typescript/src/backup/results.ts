@@ -89,7 +89,7 @@ function setbackFor(why: keyof typeof CAUSES | Outcome): Setback {
     return { result: "retype", code, reason, ...count };
   }
   const code = codeOf(why);
-  const isWeak = ["empty_password", "common_password", "short_password"].includes(code);
+  const isWeak = ["empty_password", "common_password", "short_password", "keyboard_password"].includes(code);
   return { result: isWeak ? "retype" : "failed", code, reason: "reason" in why ? why.reason : why.result };
 }
 

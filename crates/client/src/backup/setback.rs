@@ -117,9 +117,11 @@ impl From<Outcome> for Setback {
                 _,
             ) => (Next::Retype, "outdated_verdict"),
             (Outcome::Wrong { .. }, _) => (Next::Retype, "wrong_password"),
-            (_, code @ ("empty_password" | "common_password" | "short_password")) => {
-                (Next::Retype, code)
-            }
+            (
+                _,
+                code @ ("empty_password" | "common_password" | "short_password"
+                | "keyboard_password"),
+            ) => (Next::Retype, code),
             (_, code) => (Next::Failed, code),
         };
         Self {
