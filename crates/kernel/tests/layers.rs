@@ -16,6 +16,40 @@ fn each_folder_of_the_kernel_uses_only_those_that_lib_rs_lists_above_it() {
     keeps_to_the_table(include_str!("../src/lib.rs"), &sources("src"));
 }
 
+/// `ledger` declares one part of `migrate`, which needs its private fields, and must not use it either.
+#[test]
+fn nothing_else_in_the_kernel_uses_the_conversion() {
+    let declaration = "#[path = \"../migrate/released/mod.rs\"]\npub(crate) mod released;";
+    for (path, code) in sources("src") {
+        let code = code.replace(declaration, "");
+        let mut words = code.split(|it: char| !it.is_alphanumeric() && it != '_');
+        let names_it = words.any(|it| it == "migrate")
+            || code.contains("released::")
+            || code.contains("::released");
+        assert!(module(&path) == "migrate" || !names_it, "{path}");
+    }
+}
+
+/// By the count of `docs/architecture.md`. Raise the ceiling only with a reason in `journal/one-way-upgrades.md`.
+#[test]
+fn the_kernel_has_at_most_21_000_lines_outside_migrate() {
+    let lines_in = |(_, code): &Source| {
+        let lines = code.lines().take_while(|it| !it.starts_with("mod tests {"));
+        lines
+            .map(str::trim)
+            .filter(|it| !it.is_empty() && !it.starts_with("//"))
+            .count()
+    };
+    let running = files("src")
+        .into_iter()
+        .filter(|(path, _)| module(path) != "migrate");
+    let lines: usize = running.map(|it| lines_in(&it)).sum();
+    assert!(
+        lines <= 21_000,
+        "it has {lines}; delete what the new code replaces"
+    );
+}
+
 #[test]
 fn each_part_of_consensus_uses_only_those_that_it_lists_above_it() {
     keeps_to_the_table(include_str!("../src/consensus/mod.rs"), &consensus());
@@ -126,12 +160,29 @@ fn consensus() -> Vec<Source> {
         .collect()
 }
 
+/// The modules' code, without comments and tests.
 fn sources(folder: &str) -> Vec<Source> {
+    let code_in = |text: &str| {
+        let lines = text
+            .split("#[cfg(test)]\nmod tests {")
+            .next()
+            .unwrap()
+            .lines();
+        Vec::from_iter(lines.filter(|line| !line.trim_start().starts_with("//"))).join("\n")
+    };
+    let modules = files(folder)
+        .into_iter()
+        .filter(|(path, _)| !["lib.rs", "main.rs"].contains(&&**path));
+    modules.map(|(path, text)| (path, code_in(&text))).collect()
+}
+
+/// All but those that hold only tests.
+fn files(folder: &str) -> Vec<Source> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
     let (mut unread, mut sources) = (vec![root.clone()], Vec::new());
     while let Some(path) = unread.pop() {
         let name = path.file_stem().unwrap().to_str().unwrap();
-        if ["tests", "fixtures", "lib", "main"].contains(&name) {
+        if ["tests", "fixtures"].contains(&name) {
             continue;
         }
         if path.is_dir() {
@@ -142,18 +193,9 @@ fn sources(folder: &str) -> Vec<Source> {
             );
             continue;
         }
-        let text = fs::read_to_string(&path).unwrap();
-        let lines = text
-            .split("#[cfg(test)]\nmod tests {")
-            .next()
-            .unwrap()
-            .lines();
-        let code: Vec<_> = lines
-            .filter(|line| !line.trim_start().starts_with("//"))
-            .collect();
         sources.push((
             path.strip_prefix(&root).unwrap().to_str().unwrap().into(),
-            code.join("\n"),
+            fs::read_to_string(&path).unwrap(),
         ));
     }
     assert!(sources.len() > 20, "{folder} is not where the source is");

@@ -25,6 +25,8 @@ pub(crate) mod moves;
 #[path = "../../../twin/src/oracle.rs"]
 pub(crate) mod oracle;
 pub(crate) mod record;
+// Only `migrate` uses it. It is declared here so that the means to set a count stay private to this folder.
+#[path = "../migrate/released/mod.rs"]
 pub(crate) mod released;
 mod rests;
 pub(crate) mod rows;
