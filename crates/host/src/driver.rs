@@ -112,6 +112,7 @@ impl Driver {
             self.tell_of_stall();
             requests.drain(..).for_each(|it| self.take_request(it));
             self.admission.note_pressure(&self.engine);
+            self.member.tell_of_upgrades(&mut self.engine.vault);
             let effects = self.engine.poll();
             if let Some(format) = self.engine.vault.format() {
                 marker.raise(format)?;

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_chip::ChipError;
+use hushvault_kernel::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use rustix::process::{Pid, test_kill_process};
 
 use self::arrange::Arrangement;
@@ -126,7 +127,29 @@ impl LocalFleet {
         tpm::name_chips(&self.folder).await?;
         self.folder.found().await?;
         self.folder.ceremony()?.open(Ceremony::PATIENCE).await?;
-        wait_until_ready(self.wanted_servers().await?, Ceremony::PATIENCE).await
+        wait_until_ready(self.wanted_servers().await?, Ceremony::PATIENCE).await?;
+        self.wait_to_leave_format_5().await
+    }
+
+    /// Boxes that know a later format do that by themselves, a moment after they are ready.
+    async fn wait_to_leave_format_5(&self) -> Result<()> {
+        let (admins, deadline) = (self.folder.admins()?, Instant::now() + Ceremony::PATIENCE);
+        loop {
+            let reports = admins.signed_reports(None).await;
+            let can_leave = reports.iter().all(|(_, it)| {
+                (it.program.iter()).any(|it| it.known.formats.includes(AFTER_0_3_0))
+            });
+            if !can_leave
+                || (reports.iter()).all(|(_, it)| it.status.in_force.format >= AFTER_0_2_0)
+            {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the fleet is still in format 5, which can answer wrongly; see `hushvault fleet status`"
+            );
+            tokio::time::sleep(GLANCE).await;
+        }
     }
 
     async fn first_death(&self) -> &Server {

@@ -23,6 +23,7 @@ pub use custodian::{Custodian, sign};
 pub use draft::{
     StaysClosed, check_commits, draft, era_to_follow, has_seated_majority, latest_in_force,
 };
+pub(crate) use formats::advice_on_format;
 pub use found::{charter, found};
 pub use key_file::KeyFile;
 pub use names::KeyKind;

@@ -431,6 +431,17 @@ impl Member {
         known.filter(|it| it.formats.includes(format)).count() >= charter.majority()
     }
 
+    /// Call before each poll, so that a fleet in format 5 leaves it once every box can follow.
+    pub fn tell_of_upgrades(&self, vault: &mut Vault<impl Host>) {
+        use hushvault_kernel::formats::{AFTER_0_2_0, AFTER_0_3_0};
+        if vault.in_force().format < AFTER_0_2_0 {
+            let peers = lock(&self.credentials.peers);
+            let able = (peers.iter())
+                .filter(|(_, it)| it.is_ok_and(|it| it.formats.includes(AFTER_0_3_0)));
+            vault.note_upgraded(self.keys(), able.map(|(seat, _)| *seat).collect());
+        }
+    }
+
     /// The seats whose TPMs may approve no release that knows the format, since no hello has shown this box one.
     /// A TPM learns of a new release only through its old one, with which no box links after the switch.
     pub fn tpms_that_may_lack(&self, vault: &Vault<impl Host>, format: u16) -> Vec<Seat> {

@@ -369,6 +369,18 @@ impl World {
                 return Err("serves under a permit that is uncounted or used up".into());
             }
         }
+        let ordered = theirs
+            .iter()
+            .filter(|it| matches!(it.order.change, Provision::Format { .. }));
+        if status.in_force.format != self.plan.format + ordered.count() as u16 {
+            self.note("the fleet left format 5 by itself");
+            if self.plan.upgraded_at.is_none_or(|at| at > self.now()) {
+                return Err(
+                    "has changed its format with no order, though a box may be unable to follow"
+                        .into(),
+                );
+            }
+        }
         let seen = &self.amendments.carried_out;
         if theirs.len() > seen.len() {
             self.note("an amendment was carried out");

@@ -22,6 +22,8 @@ pub struct Plan {
     pub amendments: bool,
     /// At founding. With amendments, the custodians switch to the newest at some time.
     pub format: u16,
+    /// From then on the boxes learn that all can leave format 5. Otherwise it is as if one ran the last release.
+    pub upgraded_at: Option<Duration>,
     pub hostile: bool,
     /// The seats change, and `boxes` are only the founders.
     pub resizes: bool,
@@ -160,6 +162,7 @@ impl Plan {
             boxes,
             plot,
             format: hushvault_kernel::formats::FORMATS.newest,
+            upgraded_at: None,
             amendments,
             hostile,
             resizes: false,

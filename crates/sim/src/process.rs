@@ -221,9 +221,15 @@ impl World {
             return Ok(());
         };
         let keys = self.keys.clone();
+        let is_upgraded = self.plan.upgraded_at.is_some_and(|at| at <= now);
         let process = self.process(index);
         match input {
-            Input::Wake => process.wake_at = None,
+            Input::Wake => {
+                process.wake_at = None;
+                if is_upgraded {
+                    (process.engine.vault).note_upgraded(&keys, (0..Seat::MAX).collect());
+                }
+            }
             Input::Poll | Input::Free => {}
             Input::Try(person) => self.take_try(index, person),
             Input::Linked(seat) => self.hand(index, Event::Linked(seat)),

@@ -93,6 +93,9 @@ impl World {
         Self::with_plan(seed, options, |plan| {
             if seed % 3 == 2 {
                 plan.format = hushvault_kernel::formats::FORMATS.oldest;
+                plan.upgraded_at = (seed % 2 == 1).then(|| plan.storm * (seed / 6 % 8) as u32 / 8);
+            } else if seed % 6 == 1 {
+                plan.format = hushvault_kernel::formats::AFTER_0_2_0;
             }
         })
     }

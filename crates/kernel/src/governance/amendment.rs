@@ -10,7 +10,7 @@ use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
-use super::formats::AFTER_0_2_0;
+use super::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::base::{PublicKey, Seat};
 use crate::governance::edition::Edition;
 use crate::governance::epochs::{Epochs, Rotation};
@@ -129,13 +129,18 @@ pub(crate) enum CharterCommand {
         after: u32,
         step: Rotation,
     },
+    /// Every seat's box has shown that it knows format 7, and the fleet goes there from format 5 with no order.
+    LeftFormat5,
 }
 
 impl CharterCommand {
     /// Log 0 makes these, and the others copy them in the same order.
     pub fn is_decision(&self) -> bool {
         match self {
-            Self::Amend(_) | Self::HandedOver { .. } | Self::StepBegun { .. } => true,
+            Self::Amend(_)
+            | Self::HandedOver { .. }
+            | Self::StepBegun { .. }
+            | Self::LeftFormat5 => true,
             Self::Rotation { step, .. } => matches!(step, Rotation::Switched(_)),
             _ => false,
         }
@@ -362,6 +367,7 @@ impl InForce {
                 *after == self.decisions && self.epochs.allows(*step)
             }
             CharterCommand::Stepped(number) => self.stepping.is_some_and(|it| it.number == *number),
+            CharterCommand::LeftFormat5 => self.format < AFTER_0_2_0,
         }
     }
 
@@ -375,6 +381,7 @@ impl InForce {
             CharterCommand::HandedOver { seat, .. } => self.hand_over(*seat),
             CharterCommand::StepBegun { seat, .. } => self.begin_step(*seat),
             CharterCommand::Stepped(_) => self.end_step(),
+            CharterCommand::LeftFormat5 => self.format = AFTER_0_3_0,
             CharterCommand::Amend(signed) => self.change(&signed.order),
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
@@ -559,6 +566,18 @@ mod tests {
         assert!(!in_force.allows(&switch(1, now + 1)) && in_force.allows(&switch(0, now + 1)));
         in_force.apply(&switch(0, now + 1));
         assert_eq!(in_force.format, now + 1);
+    }
+
+    #[test]
+    fn only_format_5_is_left_without_an_order_and_that_takes_no_serial() {
+        let mut in_force = founding();
+        for format in [7, 6, 5] {
+            in_force.format = format;
+            assert_eq!(in_force.allows(&CharterCommand::LeftFormat5), format == 5);
+        }
+        in_force.apply(&CharterCommand::LeftFormat5);
+        assert_eq!(in_force.format, 7);
+        assert!(in_force.allows(&CharterCommand::Amend(succession(0, 1, 1))));
     }
 
     #[test]

@@ -1,8 +1,11 @@
 //! The fleet's *format*: one number for all that boxes must do alike. It covers the logs' commands and the rulings on
 //! them, the frames that boxes pass on for each other, and the files on a disk.
 //!
-//! A release behaves by the format in force in each log, and never by the newest that it knows. Only an amendment raises
-//! that, so every box changes at the same command. A box that does not know the format halts before that entry.
+//! A release behaves by the format in force in each log, and never by the newest that it knows. Only a charter command
+//! raises that, so every box changes at the same entry. A box that does not know the format halts before that entry.
+//!
+//! The command is the custodians' amendment. But format 5 can answer wrongly, so a fleet leaves it by itself, as soon as
+//! every box can follow.
 
 use hushvault_protocol::format::Versions;
 
@@ -12,8 +15,8 @@ pub const FORMATS: Versions = Versions {
     newest: 7,
 };
 
-/// The first that release 0.2.0 does not know. Until it is in force a peer may run that release, so a box must rule,
-/// send and store as that does.
+/// The first that release 0.2.0 does not know. Until it is in force a box must rule as that release did: other boxes,
+/// of this release or of 0.3.0, have applied the same entries so.
 pub const AFTER_0_2_0: u16 = 6;
 
 /// The first that release 0.3.0 does not know. Until it is in force a peer may run that release, so a box must rule,

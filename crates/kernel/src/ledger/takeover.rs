@@ -31,7 +31,7 @@ pub(crate) struct Takeover {
 }
 
 impl Ledger {
-    pub(super) fn awaits_takeover(&self) -> bool {
+    pub(crate) fn awaits_takeover(&self) -> bool {
         self.standing.unfinished == Unfinished::Takeover
     }
 

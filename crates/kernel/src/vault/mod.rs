@@ -125,6 +125,8 @@ pub struct Vault<H> {
     next_claims: BTreeMap<Seat, Duration>,
     /// Of the seats in `cx`.
     seating_as_of: Position,
+    /// The peers that know format 7, while the fleet is in format 5.
+    upgraded: BTreeSet<Seat>,
     /// Its seat is about to be removed.
     going: bool,
 }
@@ -172,6 +174,7 @@ impl<H: Host> Vault<H> {
             polls: Vec::new(),
             next_claims: BTreeMap::new(),
             seating_as_of: Position::default(),
+            upgraded: BTreeSet::new(),
             going: false,
         };
         vault.follow_own_seating();
@@ -466,6 +469,7 @@ impl<H: Host> Vault<H> {
         // An amendment of an abandoned fork must not spread to the other logs.
         if self.logs[0].agrees() {
             let decision = self.decide(removal).or_else(|| self.next_rotation());
+            let decision = decision.or_else(|| self.leave_format_5());
             let [first, others @ ..] = &mut self.logs;
             first.carry_out(&self.cx, decision);
             for log in others {

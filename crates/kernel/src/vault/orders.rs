@@ -6,7 +6,8 @@ use super::Vault;
 use crate::base::Seat;
 use crate::consensus::context::host::Host;
 use crate::governance::amendment::{Amendment, CharterCommand, InForce};
-use crate::governance::formats::FORMATS;
+use crate::governance::formats::{AFTER_0_2_0, FORMATS};
+use crate::governance::keys::Keys;
 use crate::governance::order::{OrderError, Signed};
 use crate::ledger::command::Command;
 
@@ -39,6 +40,27 @@ impl<H: Host> Vault<H> {
             false => self.propose(CharterCommand::Amend(signed)),
         }
         Ok(())
+    }
+
+    /// These seats' last hellos have shown that they know format 7. Only the platform can say so: no host has a `Keys`.
+    pub fn note_upgraded(&mut self, _: &Keys, seats: BTreeSet<Seat>) {
+        self.upgraded = seats;
+    }
+
+    /// Release 0.3.0 cannot read this command. So it waits for every seat, even one whose box is down and may return.
+    pub(super) fn leave_format_5(&self) -> Option<CharterCommand> {
+        let is_upgraded = |seat| {
+            seat == self.cx.me.seat()
+                || (self.upgraded.contains(&seat) && self.cx.linked.contains(&seat))
+        };
+        let is_due = self.in_force().format < AFTER_0_2_0
+            && self.serves()
+            && !self.logs.iter().any(|log| log.ledger.awaits_takeover())
+            && self
+                .in_force()
+                .keyholders()
+                .all(|(seat, _)| is_upgraded(seat));
+        is_due.then_some(CharterCommand::LeftFormat5)
     }
 
     pub(super) fn propose(&mut self, command: CharterCommand) {

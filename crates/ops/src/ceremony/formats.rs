@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use hushvault_kernel::Seat;
 use hushvault_kernel::amendment::InForce;
-use hushvault_platform::Report;
+use hushvault_kernel::formats::{AFTER_0_2_0, AFTER_0_3_0};
+use hushvault_platform::{Program, Report};
 
 use super::draft::has_serving_majority;
 
@@ -65,6 +66,35 @@ impl<'a> Readers<'a> {
              give every box's admin address, and see that they are ready and reach each other"
         );
         Ok(())
+    }
+}
+
+/// What `fleet status` says after the format in force, given each seat's program if its box has answered.
+pub(crate) fn advice_on_format<'a>(
+    format: u16,
+    seats: impl Iterator<Item = (usize, Option<&'a Program>)>,
+) -> String {
+    let next = (format + 1).max(AFTER_0_3_0);
+    let is_able = |it: &Program| it.known.formats.includes(next);
+    let (able, others): (Vec<_>, Vec<_>) = seats.partition(|(_, it)| it.is_some_and(is_able));
+    let others = Vec::from_iter(others.iter().map(|(seat, _)| *seat));
+    match (format < AFTER_0_2_0, others.is_empty()) {
+        (true, true) => {
+            " It can answer wrongly. The fleet leaves it as soon as all its boxes are linked."
+                .into()
+        }
+        (true, false) => format!(
+            " It can answer wrongly. The fleet leaves it by itself once seats {others:?} are up and upgraded. \
+             If that must wait, have the custodians order `format --to {AFTER_0_2_0}`."
+        ),
+        (false, _) if able.is_empty() => String::new(),
+        (false, true) => format!(
+            " The switch to format {next} is due: have the custodians order `format --to {next}`. \
+             After that no box can go back to an earlier release."
+        ),
+        (false, false) => format!(
+            " The switch to format {next} is due once seats {others:?} are up and upgraded."
+        ),
     }
 }
 

@@ -467,6 +467,8 @@ impl fmt::Display for Standing {
         }
         if let Some(format) = self.format {
             write!(f, "\nFormat {format} is in force.")?;
+            let seated = seated.iter().map(|it| (it.seat, it.program.as_ref()));
+            write!(f, "{}", crate::ceremony::advice_on_format(format, seated))?;
         }
         let Self {
             ready,
