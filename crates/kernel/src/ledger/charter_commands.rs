@@ -9,6 +9,7 @@ use crate::governance::amendment::{
     Amendment, CharterCommand, InForce, Inheritance, Provision, Tenure,
 };
 use crate::governance::epochs::Rotation;
+use crate::governance::formats::AFTER_0_2_0;
 use crate::governance::order::Signed;
 use crate::ledger::Committed;
 
@@ -41,6 +42,23 @@ impl Ledger {
 
     pub(crate) fn in_force(&self) -> &InForce {
         &self.in_force
+    }
+
+    /// The index of that entry. `None` if the log began in a later format.
+    pub(super) fn last_in_format_5(&self) -> Option<u64> {
+        if self.in_force.format < AFTER_0_2_0 {
+            return Some(self.through());
+        }
+        let (switch, _) = self.charter_commands.iter().find(|(_, it)| match it {
+            CharterCommand::Amend(it) => {
+                it.order.change
+                    == Provision::Format {
+                        format: AFTER_0_2_0,
+                    }
+            }
+            other => *other == CharterCommand::LeftFormat5,
+        })?;
+        Some(switch.saturating_sub(1))
     }
 
     /// The entries that have switched to a new epoch, from the latest back to this index.

@@ -161,6 +161,14 @@ impl Feed {
         self.end_entry();
     }
 
+    fn learn_from(&mut self, other: &Self, after: Position) {
+        for stretch in other.stretches.iter().filter(|it| it.through > after) {
+            let entries = stretch.entries_after(after);
+            let changes = Vec::from_iter(entries.flat_map(|(at, events)| changes(at, events)));
+            self.learn(&changes, stretch.after.max(after), stretch.through);
+        }
+    }
+
     pub(super) fn end_entry(&mut self) {
         if let Some(full) = (self.stretches.back()).filter(|it| it.bytes() >= STRETCH_BYTES) {
             self.begin_stretch(full.through);
@@ -217,19 +225,20 @@ impl Stretch {
 impl Ledger {
     /// For a ledger that has been loaded in place of this one, which may have older events.
     pub(crate) fn keep_the_events_of(&mut self, earlier: Self) {
-        let (loaded, own) = (
-            std::mem::replace(&mut self.feed, earlier.feed),
-            earlier.tip.through,
-        );
-        for stretch in loaded.stretches.iter().filter(|it| it.through > own) {
-            let changes = stretch
-                .entries_after(own)
-                .flat_map(|(at, events)| changes(at, events));
-            (self.feed).learn(
-                &Vec::from_iter(changes),
-                stretch.after.max(own),
-                stretch.through,
-            );
+        let loaded = std::mem::replace(&mut self.feed, earlier.feed);
+        self.feed.learn_from(&loaded, earlier.tip.through);
+    }
+
+    /// Call after learning blocks from this entry on. Those of format 5 have no events, and the feed must not take that
+    /// to mean that nothing happened.
+    pub(super) fn disown_unstored_events(&mut self, learnt_after: Position) {
+        let Some((index, first)) = self.last_in_format_5().zip(self.feed.stretches.front()) else {
+            return;
+        };
+        if learnt_after.index.max(first.after.index) < index {
+            let last = self.tip.term_at(index).map(|term| Position { term, index });
+            let all = std::mem::take(&mut self.feed);
+            self.feed.learn_from(&all, last.unwrap_or(self.tip.through));
         }
     }
 

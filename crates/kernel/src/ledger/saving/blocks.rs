@@ -277,7 +277,11 @@ impl Ledger {
 impl Ledger {
     /// Learns from a block that is on this disk, if it goes on from this ledger's last entry.
     pub(crate) fn absorb(&mut self, block: Opened) -> bool {
+        let own = self.tip.through;
         let goes_on = self.absorb_unindexed(block);
+        if goes_on {
+            self.disown_unstored_events(own);
+        }
         self.store.index(Partition::ALL);
         goes_on
     }
@@ -308,7 +312,8 @@ impl Ledger {
     pub(super) fn learn_block(&mut self, opened: Opened) {
         let Opened { block, notes } = opened;
         let (restates, mut rows) = (block.restates, block.rows());
-        if self.in_force.format >= AFTER_0_2_0 && !restates.window {
+        // The format is not known yet: a start has the founders' until a block restates the charter.
+        if !restates.window {
             let after = self.tip.through.max(block.name.after);
             self.feed.learn(&notes.lanes, after, notes.tip.through);
         }

@@ -211,6 +211,7 @@ impl Ledger {
             complete = self.is_complete().then_some(self.tip.through).or(complete);
         }
         self.store.index(Partition::ALL);
+        self.disown_unstored_events(Position::GENESIS);
         complete
     }
 }

@@ -3,6 +3,7 @@
 use super::*;
 use crate::base::hardware::Position;
 use crate::base::tuning::{FEED_BYTES, FEED_PAGE_EVENTS};
+use crate::governance::amendment::CharterCommand;
 use crate::ledger::feed::{Happening, Kind};
 
 fn events(ledger: &Ledger, after: Position) -> Vec<Happening> {
@@ -114,6 +115,47 @@ fn a_box_that_has_learnt_entries_from_blocks_of_format_5_admits_that_it_lacks_th
         copy.delete();
         copy.settle(crate::ledger::DELETED);
     }
+}
+
+/// See `journal/bugs/restart-loses-the-events-since-the-switch.md`.
+#[test]
+fn a_restart_keeps_the_events_since_the_fleet_left_format_5_and_admits_the_gap_before() {
+    let (mut ahead, mut copy) = (Ledgers::founded_in(5), Ledgers::founded_in(5));
+    let (home, before) = (ahead.away(0), ahead.home().tip.through);
+    ahead.judge(home, RIGHT);
+    let last = ahead.home().tip.through;
+    ahead.commit(home, Command::Enact(CharterCommand::LeftFormat5.into()));
+    ahead.guess(home, 0);
+    copy.copy_log(&mut ahead, home);
+    assert_eq!(copy.told(home), [(Kind::Wrong, 9)]);
+    assert_eq!(copy.home().events_after(last).gap, None);
+    assert_eq!(copy.home().events_after(before).gap, Some(last));
+}
+
+/// Only one block in a lap restates the charter.
+#[test]
+fn a_restart_keeps_the_events_of_the_blocks_before_the_first_that_names_the_format() {
+    let mut ahead = Ledgers::founded_in(5);
+    let (home, mut disk) = (ahead.away(0), crate::fixtures::MemoryDisk::default());
+    ahead.logs[home].progress.schedule.bits = 2;
+    ahead.logs[home].store.split_to(2);
+    ahead.commit(home, Command::Enact(CharterCommand::LeftFormat5.into()));
+    let mut blocks = Vec::new();
+    for step in 0..12 {
+        let log = &mut ahead.logs[home];
+        log.begin_next_entry();
+        log.feed.note_recovery(account(step), id(step), 1);
+        log.progress.schedule.begin_era(&log.sizes, false);
+        log.end_entry();
+        blocks.append(&mut log.chain.unwritten);
+        (0..log.window() / 2).for_each(|_| log.begin_next_entry());
+    }
+    let kept = &blocks[2..];
+    (kept.iter()).for_each(|it| it.write(&mut disk, &ahead.keys).unwrap());
+    let (loaded, from) = (Ledger::load(home, &disk, &ahead.keys), kept[0].name.after);
+    assert_eq!(loaded.chain.from(), from.index);
+    assert_eq!(loaded.events_after(from).gap, None);
+    assert_eq!(events(&loaded, from), events(ahead.home(), from));
 }
 
 #[test]

@@ -21,7 +21,7 @@ use super::tallies::WrongTry;
 use crate::base::LOGS;
 use crate::fixtures::context;
 use crate::governance::budget::Budget;
-use crate::governance::keys::{AccountHash, Keys, TryId};
+use crate::governance::keys::{AccountHash, Keys, Membership, Seed, TryId};
 use crate::ledger::command::{Attempt, Command, Deletion, Enrollment, Fence, Milestone, Tally};
 
 /// The try with the right password. Every other number is a wrong one.
@@ -45,7 +45,21 @@ struct Ledgers {
 
 impl Ledgers {
     fn new() -> Self {
-        let keys = context(1).keys;
+        Self::under(context(1).keys)
+    }
+
+    fn founded_in(format: u16) -> Self {
+        let mut charter = context(1).situation.charter;
+        charter.format = format;
+        Self::under(Arc::new(Keys::new(&Membership {
+            seed: Seed::new([0; 32]),
+            charter,
+            tenure: Default::default(),
+            signatures: Vec::new(),
+        })))
+    }
+
+    fn under(keys: Arc<Keys>) -> Self {
         let mut ledgers = Self {
             logs: Ledger::for_each_log(&keys),
             keys,
