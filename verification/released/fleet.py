@@ -98,6 +98,12 @@ class Fleet:
             for pid in others:
                 os.kill(pid, signal.SIGCONT)
 
+    def tidy(self) -> None:
+        """Removes what names this machine's paths. A start writes it anew."""
+        for pattern in ("*/*/log", "*/*/config.toml", "*/*/disk/owner", "boxes.json", "gateways.json", "lock"):
+            for file in self.folder.glob(pattern):
+                file.unlink()
+
     def read(self, name: str) -> Any:
         return json.loads((self.folder / name).read_text())
 

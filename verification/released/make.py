@@ -291,7 +291,9 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
         assert fleet.spent(EXTRA_WRITES) > 0
         # A status takes more entries than usual only if it has a change to settle. 0.2.0 settles a mistyped account itself.
         usual = min(entries_for_status(fleet, "settled") for _ in range(3))
-        for name in ["early-unsettled"] * keeps_tables(fleet) + ["late-unsettled"]:
+        # From format 6 on, the fleet settles every change itself.
+        is_in_format_5 = fleet.read("charter.json")["charter"]["order"].get("format", 5) == 5
+        for name in ["early-unsettled"] * keeps_tables(fleet) + ["late-unsettled"] * is_in_format_5:
             entries = entries_for_status(fleet, name)
             print(f"A status took {entries} entries for {name}, and usually {usual}.")
             assert entries > usual, f"{name} was settled"
@@ -321,10 +323,7 @@ def main() -> None:
     if args.format:
         lay_out(Fleet(args.programs, folder, chip), args.format)
     accounts = make(Fleet(args.programs, folder, chip), out, args.tpm, args.closed)
-    # `up` writes these anew, and they name this machine's paths.
-    for pattern in ("*/*/log", "*/*/config.toml", "boxes.json", "gateways.json", "lock"):
-        for file in folder.glob(pattern):
-            file.unlink()
+    Fleet(args.programs, folder, chip).tidy()
     with tempfile.TemporaryDirectory() as scratch:
         copy = shutil.copytree(folder, Path(scratch, "fleet"), symlinks=True)
         logs = prove(Fleet(args.programs, copy, chip), accounts)

@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
+use hushvault_kernel::amendment::Provision;
 use hushvault_lab::folder::Folder;
 use hushvault_lab::local::{LocalFleet, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{PATIENCE, PROGRAM, People, eventually, hushvault, succeed, turn, with};
+use crate::rig::{
+    PATIENCE, PROGRAM, People, assert_says, eventually, hushvault, succeed, turn, with,
+};
 
 #[tokio::test]
 async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
@@ -21,6 +24,60 @@ async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
 #[tokio::test]
 async fn a_fleet_of_release_0_2_0_opens_with_every_key_count_and_budget() {
     check(&kept_by("0.2.0"), PROGRAM.as_ref()).await;
+}
+
+#[tokio::test]
+async fn a_fleet_of_release_0_3_0_opens_with_every_key_count_and_budget() {
+    check(&kept_by("0.3.0"), PROGRAM.as_ref()).await;
+}
+
+#[tokio::test]
+async fn a_fleet_of_release_0_3_0_in_format_5_opens_with_every_key_count_and_budget() {
+    check(&kept_by("0.3.0-format-5"), PROGRAM.as_ref()).await;
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_fleet_that_lacks_a_converted_record_opens_with_all_the_rest_and_gives_that_name_to_nobody()
+ {
+    let _turn = turn(5).await;
+    let upgraded = Upgraded::open(&kept_by("0.3.0-lacking")).await;
+    upgraded.is_whole(PROGRAM.as_ref()).await;
+    let (name, account) = upgraded.accounts("lost")[0];
+    let request = with(recover(name, &account["password"]), "deadline_ms", 3000);
+    let enroll = with(
+        with(request.clone(), "op", "enroll"),
+        "key",
+        account["key"].clone(),
+    );
+    let answers = People(upgraded.fleet.folder().path()).ask([request, enroll]);
+    let results = Vec::from_iter(answers.iter().map(|it| &it["result"]));
+    assert_eq!(results, ["unknown", "exists"]);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_fleet_in_format_6_stays_there_until_the_custodians_order_the_switch_and_then_has_everything()
+ {
+    let _turn = turn(5).await;
+    let upgraded = Upgraded::open(&kept_by("0.3.0")).await;
+    upgraded.takes_the_old_papers().await;
+    let folder = upgraded.fleet.folder();
+    let status = || {
+        succeed(
+            hushvault(["fleet", "status", "--dir"]).arg(folder.path()),
+            "",
+        )
+    };
+    assert_says(
+        &status(),
+        "Format 6 is in force. The switch to format 7 is due:",
+    );
+    folder.amend(Provision::Format { format: 7 }).await.unwrap();
+    assert_says(&status(), "Format 7 is in force.\n");
+    upgraded.answers_the_old_receipts();
+    upgraded.has_every_account_at_every_box();
+    upgraded.gives_exactly_the_guesses_that_were_left();
 }
 
 #[tokio::test]
@@ -83,7 +140,7 @@ async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
     for one in fleet.boxes() {
         eventually("a box has only the new format", async || {
             let marker = fs::read_to_string(one.disk().join("version")).unwrap();
-            marker.contains("format 5") && !one.disk().join("records-0").exists()
+            marker.contains("format 7") && !one.disk().join("records-0").exists()
         })
         .await;
     }
@@ -126,14 +183,7 @@ fn copy_of(kept: &Path) -> TempDir {
 
 async fn check(kept: &Path, client: &Path) {
     let _turn = turn(5).await;
-    let upgraded = Upgraded::open(kept).await;
-    upgraded.has_the_totals_and_budgets().await;
-    upgraded.takes_the_old_papers().await;
-    upgraded.answers_the_old_receipts();
-    upgraded.has_every_account_at_every_box();
-    upgraded.counts_its_accounts().await;
-    upgraded.serves_by_the_old_fleet_file(client);
-    upgraded.gives_exactly_the_guesses_that_were_left();
+    Upgraded::open(kept).await.is_whole(client).await;
 }
 
 /// Today's programs, on a copy of what `make.py` wrote.
@@ -153,6 +203,9 @@ impl Upgraded {
             ..Options::new(PROGRAM, folder.path())
         };
         let fleet = LocalFleet::start(&options).await.unwrap();
+        for one in fleet.boxes() {
+            assert_ne!(one.status().await.unwrap().in_force.format, 5);
+        }
         // A gateway keeps its port, unless something else on this machine has it.
         for place in &fleet.layout().gateways {
             let gateway = &mut old_file["sites"][place.site][0];
@@ -165,6 +218,16 @@ impl Upgraded {
             expected: read(&kept.join("expected.json")),
             copy,
         }
+    }
+
+    async fn is_whole(&self, client: &Path) {
+        self.has_the_totals_and_budgets().await;
+        self.takes_the_old_papers().await;
+        self.answers_the_old_receipts();
+        self.has_every_account_at_every_box();
+        self.counts_its_accounts().await;
+        self.serves_by_the_old_fleet_file(client);
+        self.gives_exactly_the_guesses_that_were_left();
     }
 
     /// They include the held try, which the boxes must find and tally with no call to prompt them.
@@ -279,7 +342,10 @@ impl Upgraded {
     }
 
     async fn counts_its_accounts(&self) {
-        let active = self.accounts("active").len() as u64;
+        let all = self.expected["accounts"].as_object().unwrap().values();
+        let active = all
+            .filter(|it| it["status"] == "active" || it["status"] == "lost")
+            .count() as u64;
         eventually("the fleet counts the release's accounts", async || {
             let status = self.fleet.boxes()[0].status().await;
             status.is_ok_and(|it| it.total(|log| log.accounts) == active)
