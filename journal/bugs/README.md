@@ -7,6 +7,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 - [An erased or changed record was still served](erased-record-is-still-served.md) \*
 - [A ticket outlived a rollback](ticket-outlives-a-rollback.md)
+- [An upgraded fleet went on serving in format 5](upgraded-fleet-stays-in-format-5.md) \*
+- [A restart of an upgraded fleet lost the feed's events](restart-loses-the-events-since-the-switch.md)
 - [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md) \*
 - [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md) \*
 - [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)
@@ -26,7 +28,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [`submit` called an order carried out that a later one had cancelled](replaced-order-is-called-carried-out.md)
 - [The runbook's wait after a theft ended while the stolen chip had its seat](wait-after-a-theft-ends-early.md)
 - [`sign` said that boxes would refuse an order of 0.1.0, and they carried it out](old-order-is-said-to-be-refused.md)
-- [A late cancellation gave a removed chip its seat back](removed-chip-returns.md) \*
+- [A late cancellation gave a removed chip its seat back](removed-chip-returns.md)
 - [A release was called retired though a TPM with the secrets still unsealed for it](retirement-skips-a-coming-seat.md)
 - [A box with damaged blocks never read its segments](reload-skips-the-check.md)
 - [The scrub never read a block's parity](scrub-skips-the-parity.md)

@@ -15,3 +15,5 @@
 An independent tester brought the chip back with today's `order submit`, which left the check to the boxes, and asked an old one too. It now checks first, at no cost.
 `in_format_5_no_box_is_offered_an_order_that_brings_a_removed_chip_back` shows that.
 The check is seconds old if an admin address is silent. In a fleet with only old boxes, a second tester got the order through in that time.
+
+**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.

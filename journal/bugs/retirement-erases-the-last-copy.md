@@ -63,3 +63,5 @@ No later program can stop that, so finish a change of seats before an upgrade. T
 To read every disk first would only narrow the window, and would leave a stolen chip in its seat for hours. To drop no epoch while a box is away would let one dead box keep every erased record readable.
 
 **Test.** `nor_is_it_if_the_others_have_yet_to_notice_their_damage` is expected to fail.
+
+**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.

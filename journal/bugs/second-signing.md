@@ -62,3 +62,5 @@ Every copy then had an entry of the order's eras. A third ballot would have work
 | Have chips accept each log by itself. | It changes what chips sign, and the proof. |
 
 **Test.** `an_order_outlasts_two_ballots_that_each_left_another_log_closed` is expected to fail. It has only the last step.
+
+**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.

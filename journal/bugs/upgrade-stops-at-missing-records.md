@@ -11,3 +11,5 @@ To take that word at once would have been one line. But old boxes may each lack 
 **Cost.** Until its peers are upgraded, a box reads such a partition from each of them after a start: 2 GB at full size, if no peer has the record.
 
 **Test.** `records_are_gleaned_from_a_peers_segment_that_lacks_others`, and `in_format_5_a_box_takes_its_hosts_word_for_the_holes_of_peers_that_send_no_inventory`. The exchange with real boxes of 0.2.0 was checked only by the tester's script.
+
+**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.

@@ -30,7 +30,7 @@ fn read(path: &str) -> String {
 }
 
 #[test]
-fn the_runbooks_table_has_the_versions_that_the_code_has() {
+fn the_manuals_table_has_the_versions_that_the_code_has() {
     let mut code = version_of("hushvault-box");
     code.remove("commit");
     for (name, file, before) in [
@@ -51,8 +51,8 @@ fn the_runbooks_table_has_the_versions_that_the_code_has() {
             after.take_while(char::is_ascii_digit).collect(),
         );
     }
-    let runbook = read("docs/runbook.md").replace("| links between boxes |", "| box links |");
-    let lines = runbook.split_once("### Versions").unwrap().1.lines();
+    let page = read("docs/upgrading.md").replace("| links between boxes |", "| box links |");
+    let lines = page.split_once("## Versions").unwrap().1.lines();
     let rows = lines.skip_while(|it| !it.starts_with("|-")).skip(1);
     let table = BTreeMap::from_iter(rows.map_while(|row| {
         let mut cells = row.split('|').skip(1).map(|it| it.trim().to_owned());
