@@ -12,9 +12,8 @@ use hushvault_lab::local::{LocalFleet, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{
-    PATIENCE, PROGRAM, People, assert_says, eventually, hushvault, succeed, turn, with,
-};
+use crate::custodians::assert_says;
+use crate::rig::{PATIENCE, PROGRAM, People, eventually, hushvault, succeed, turn, with};
 
 #[tokio::test]
 async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
