@@ -8,6 +8,7 @@ mod changes;
 mod forgetting;
 mod properties;
 mod refunds;
+mod retyping;
 mod rules;
 mod scope;
 mod steps;
