@@ -52,21 +52,29 @@ def a_retyped_try_that_was_counted_is_not_said_to_be_free(stage):
         lose_the_answer_to_it_again(stage, hold_a_typo_and_restart(stage))
         stage.expect_guesses_left(9)
         same(stage.fleet.rust(op, stage.name, password=PASSWORD, **fields), result)
-        stage.expect("unknown maybe_changed", "recover", TYPO)
+        stage.expect("wrong 9 outdated", "recover", TYPO)
         stage.expect(f"key {NEW_KEY} 9" if fields else "no_account", "recover", PASSWORD)
 
 
 @ALL.append
-def a_write_that_left_with_memos_is_not_made_anew_under_another_devices_password(stage):
+def a_write_that_follows_a_held_typo_is_not_made_anew_under_another_devices_password(stage):
     relay = hold_a_typo_and_restart(stage)
     relay.holds = lambda _: True
     stage.new_phone(relay.file, deadline_ms=SHORT_MS)
     same(stage.phone.ask("replace_key", PASSWORD, NEW_KEY).split()[0], "unknown")
     relay.holds = lambda _: False
     same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
-    for _ in range(2):
-        stage.expect("unknown maybe_changed", "replace_key", PASSWORD, NEW_KEY)
+    stage.expect("refused overtaken", "replace_key", PASSWORD, NEW_KEY)
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@ALL.append
+def an_app_that_never_acknowledges_pays_for_a_typo_on_each_new_screen(stage):
+    choose_a_folder(stage)
+    stage.enroll()
+    for left in range(9, -1, -1):
+        stage.new_screen()
+        stage.expect(f"wrong {left}", "recover", TYPO)
 
 
 @ALL.append
@@ -79,14 +87,14 @@ def a_retyped_try_hears_that_it_was_the_tenth_though_its_answer_is_lost(stage):
 
 
 @ALL.append
-def the_memos_of_an_earlier_process_go_with_their_record(stage):
+def the_anchor_of_an_earlier_process_goes_with_its_record(stage):
     for outcome, *request in [("changed", "reset_password", stage.key, PASSWORD), ("locked", "delete")]:
         folder = choose_a_folder(stage)
         stage.name += "+"
         stage.enroll()
         restart_after(stage, "recover", TYPO, is_held=True)
         stage.expect(outcome, *request)
-        same(list(folder.glob("*.memo")), [])
+        same(list(folder.glob("*.anchor")), [])
 
 
 @ALL.append
@@ -110,7 +118,7 @@ def a_typo_whose_verdict_was_never_acknowledged_is_one_guess_after_a_restart(sta
 
 
 @ALL.append
-def memos_put_no_call_in_doubt_once_the_key_has_come(stage):
+def a_held_typo_puts_no_call_in_doubt_once_the_key_has_come(stage):
     hold_a_typo_and_restart(stage)
     stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
     stage.expect("ok", "prepare")

@@ -1,5 +1,6 @@
 // The calls that an app makes. Each does its own retries.
 
+import type { Verdicts } from "./anchor.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Attempt } from "./attempt.js";
 import { Call, during, toFailure } from "./call.js";
@@ -64,6 +65,7 @@ export class Account {
     name: string,
     credentials: string,
     settings: Settings,
+    verdicts: Verdicts,
     fetchOld = platform.fetch,
   ) {
     if (!name.isWellFormed() || name === "" || join(name).length > 255) {
@@ -85,7 +87,7 @@ export class Account {
     const places = new Places((old ? [fleet, old] : [fleet]).map(ownerIn), store, settings.onReceipt);
     const sessionWith = (it: Fleet, platform: Platform, credentials: Credentials) => {
       const site = it.sites[settings.site ?? 0] && settings.site;
-      return new Session(platform, it, { ...settings, site }, ownerIn(it), credentials, places);
+      return new Session(platform, it, { ...settings, site }, ownerIn(it), credentials, places, verdicts);
     };
     this.#own = sessionWith(fleet, platform, forOwn);
     const inOld = old && sessionWith(old, { ...platform, fetch: fetchOld }, forOld!);

@@ -1,12 +1,12 @@
 // What stays the same in every `Finish` of one try or write, so that the fleet acts on it once.
 
+import type { Anchor } from "./anchor.js";
 import type { Bookmark } from "./bookmark.js";
-import type { Memos } from "./memos.js";
 import { Stop } from "./outcome.js";
 import { sealFinish, type SealedCall } from "./protocol/envelope.js";
 import { Exchange, type Proved } from "./protocol/exchange.js";
 import type { Owner } from "./protocol/fleet.js";
-import type { Aim, Write } from "./protocol/messages.js";
+import type { Aim, Ticket, Write } from "./protocol/messages.js";
 import type { Secrets } from "./protocol/password.js";
 import type { Spelling } from "./protocol/spelling.js";
 import type { Opened } from "./tickets.js";
@@ -24,17 +24,15 @@ export type Try = {
 export type Sent = {
   /** The latest. It can be sent again, to learn what became of it. */
   finish: SealedCall;
+  /** The same without its anchor, for a box that knows none. It has the same ticket and proof, and so is only a copy. */
+  unanchored?: SealedCall;
+  ticket?: Ticket;
   proved?: Proved;
   copies: number;
   /** The lowest version that it may have replaced, or been counted on. */
   first: number;
   /** The highest that it was sent against. */
   last: number;
-  /**
-   * The first that it went to with memos. No recall shows whether it was counted there as one of theirs, since that would
-   * test a password for free.
-   */
-  hadMemosAt?: number;
 };
 
 export class Attempt {
@@ -73,7 +71,7 @@ export class Attempt {
   }
 
   /** Gives what `sent` becomes if this `Finish` leaves. `earlier` has the shares of this phone's own wrong tries. */
-  seal(opened: Opened, account: string, earlier: Uint8Array[], memos?: Memos): Sent {
+  seal(opened: Opened, account: string, earlier: Uint8Array[], anchor?: Anchor): Sent {
     const { deed, sent } = this;
     const last = "version" in opened ? opened.version : "version" in deed ? deed.version : 0;
     const counts = { copies: (sent?.copies ?? 0) + 1, first: Math.min(sent?.first ?? last, last), last };
@@ -83,15 +81,12 @@ export class Attempt {
     const proved = fromTrueFleet(() => deed.exchange.prove(opened.share));
     const aim: Aim = this.kind === "recover" && sent ? { kind: "recover_again" } : deed.aim;
     const [share, proof] = [deed.exchange.share, proved.proof];
-    // The second half of a change of password has just shown that to be right.
-    if (deed.onlyFrom !== undefined) memos = undefined;
-    const links = memos?.linksFor(deed.exchange) ?? [];
-    const kind = links.length > 0 ? "try_after" : "try";
-    const finish = sealFinish(opened.ticket, { kind, account, share, proof, aim, earlier, links });
-    if (counts.first === last && last !== sent?.last)
-      memos?.note(deed.exchange, opened.ticket, Math.max(Date.now(), 0));
-    const hadMemosAt = sent?.hadMemosAt ?? (links.length > 0 ? last : undefined);
-    return { ...counts, finish, proved, hadMemosAt };
+    const tried = { account, share, proof, aim, earlier };
+    const [finish, stored] = [sealFinish(opened.ticket, { kind: "try", ...tried }), anchor?.get()];
+    if (!stored) return { ...counts, finish, proved };
+    const offset = deed.exchange.offsetFrom(stored);
+    const anchored = sealFinish(opened.ticket, { kind: "anchored_try", ...tried, offset });
+    return { ...counts, finish: anchored, unanchored: finish, ticket: opened.ticket, proved };
   }
 }
 

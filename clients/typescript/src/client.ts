@@ -2,6 +2,7 @@ import { platformFor } from "#platform";
 import { Account } from "./account.js";
 import { Backup } from "./backup/backup.js";
 import type { BackupOptions } from "./backup/options.js";
+import type { Verdicts } from "./anchor.js";
 import { nameInGeneration, type Confirmed } from "./generations.js";
 import { withDefaults, type CallOptions, type Options } from "./options.js";
 import type { Failure } from "./outcome.js";
@@ -13,6 +14,7 @@ import { inTurn, type Saves } from "./store.js";
 /** An app's way to one fleet. */
 export class Client {
   readonly #saves: Saves = new Map();
+  readonly #verdicts: Verdicts = new Map();
   readonly #own: Partial<Platform>;
   #fleet: Fleet;
   #platform: Platform;
@@ -56,7 +58,15 @@ export class Client {
    */
   account(name: string, credentials: string, options: Options = {}): Account {
     const settings = { ...withDefaults(options), onReceipt: inTurn(this.#saves, name, options.onReceipt) };
-    return new Account(this.#platform, this.#fleet, name, credentials, settings, this.#fetchOld);
+    return new Account(
+      this.#platform,
+      this.#fleet,
+      name,
+      credentials,
+      settings,
+      this.#verdicts,
+      this.#fetchOld,
+    );
   }
 
   /**

@@ -33,7 +33,6 @@ export class Doubts {
     confirmWarning(this.#name);
     if (stored?.trim()) this.takeUp(stored);
     this.#load();
-    for (const it of sessions) it.memos.inherit();
   }
 
   /** The session that has the bookmark. */
@@ -52,7 +51,7 @@ export class Doubts {
   }
 
   acknowledge(): void {
-    for (const it of this.sessions) it.memos.acknowledge();
+    for (const it of this.sessions) it.anchor.acknowledge();
     this.places.tidy(this.keeper?.receipts.text);
   }
 
@@ -186,7 +185,7 @@ export class Doubts {
         handOver(other, session, carried(it, other === old, other.passwordSetAt));
     }
     const outcome = await timed(run);
-    if (["key", "wrong", "locked"].includes(outcome.result)) other.memos.clear();
+    if (["key", "wrong", "locked"].includes(outcome.result)) other.anchor.remove();
     return ["enrolled", "changed", "erased"].includes(outcome.result) ? other.wrote(outcome) : outcome;
   }
 

@@ -13,8 +13,8 @@ const MOST_REFUNDS = 9;
 export type Intent = { whole: Spelt; current: Spelt; next: string };
 type Spelt = Record<Spelling, string>;
 
-/** It is inherited if the predecessor judged it, on the record of which this fleet's is a copy. */
-type Typo = { name: Uint8Array; first: number; last: number; isInherited?: true };
+/** It has no tally for a recall to find if it repeated an earlier try, or the predecessor judged it. */
+type Typo = { name: Uint8Array; first: number; last: number; hasNoTally: boolean };
 
 /** Each entry is under the spelling of the record that it tried, or one text could hear the verdict on another. */
 class BySpelling<T> extends Map<string, T> {
@@ -58,7 +58,7 @@ export class Memory {
   }
 
   /** The app is being told that this try was wrong. If that is outdated, the same password is a new try. */
-  wasWrong(name: Uint8Array, isOutdated: boolean): void {
+  wasWrong(name: Uint8Array, isOutdated: boolean, hasNoTally: boolean): void {
     if (this.unrefunded.length < MOST_REFUNDS && !this.unrefunded.some((it) => equalBytes(it, name)))
       this.unrefunded.push(name);
     const { intent, attempt } = this.doubtOf({ name }) ?? {};
@@ -69,6 +69,7 @@ export class Memory {
         name,
         first: attempt.sent.first,
         last: attempt.sent.last,
+        hasNoTally,
       });
   }
 }

@@ -4,7 +4,7 @@ import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
 import { bookmarkOf, covering, keepsThePassword, verdictOn } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import type { Intent } from "./memory.js";
-import { Stop, denied, hasMoved, objected, recovered, type Failure, type Outcome } from "./outcome.js";
+import { Stop, denied, hasMoved, objected, recovered, type Outcome } from "./outcome.js";
 import type { Answer } from "./protocol/messages.js";
 import { spellingShown } from "./protocol/pepper.js";
 import { isSameCost } from "./protocol/fleet.js";
@@ -83,8 +83,7 @@ export class Run {
     const { memory, tickets, credentials } = this.session;
     const typo = memory.typos.find(this.#intent.current);
     if (!typo) return undefined;
-    // Of an inherited one, this fleet has only the count.
-    const { fate, present } = typo.isInherited
+    const { fate, present } = typo.hasNoTally
       ? { fate: await tickets.open("status", credentials, this.call), present: await this.#present() }
       : unlessLocked(await tickets.inquire(typo.name, credentials, this.call));
     if (present > typo.first) memory.typos.forget(this.#intent.current);
@@ -102,12 +101,8 @@ export class Run {
       const typo = attempt.sent && (!recalled || recalled.result === "dead") && (await this.#recallTypo());
       if (typo && !recalled) return typo;
       const ending = typo || recalled || (await this.#settle(attempt));
-      const instead = this.#ifCounted(attempt, ending);
-      // A write stays in doubt, and so is never made anew with a password that may be wrong by now.
-      if (instead && request.name !== "recover") return instead;
       this.session.memory.doubts.forget(this.#intent.whole);
       this.session.receipts.strike(attempt.name);
-      this.session.memos.settle(attempt.name);
       if (ending.result === "dead") {
         [attempt, this.#isRepeat] = [undefined, false];
       } else if (ending.result === "key" && request.withKey) {
@@ -119,22 +114,9 @@ export class Run {
           ending.key.fill(0);
         }
       } else {
-        return instead ?? ending;
+        return ending;
       }
     }
-  }
-
-  /**
-   * Once its record is gone, a try that left with memos cannot be said to have cost nothing. Gives what is said instead,
-   * which tells the app to make no repeat.
-   */
-  #ifCounted({ sent }: Attempt, outcome: Ending): Failure | undefined {
-    if (sent?.hadMemosAt === undefined) return undefined;
-    const isReplaced = sent.hadMemosAt < this.session.tickets.highestVersion;
-    const untrue = ["no_account", ...(isReplaced ? ["refused", "denied", "invalid"] : [])];
-    if (!untrue.includes(outcome.result)) return undefined;
-    const isOwn = "obstacle" in outcome && outcome.obstacle === "own_change";
-    return toFailure(new Stop(isOwn ? "own_change" : "maybe_changed"), true);
   }
 
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
@@ -171,11 +153,15 @@ export class Run {
     return this.#overtaken(attempt);
   }
 
-  #send(attempt: Attempt, sent: Sent): Promise<Answer> {
-    return this.session.courier.deliver(sent.finish, this.session.credentials, this.call, () => {
+  async #send(attempt: Attempt, sent: Sent): Promise<Answer> {
+    const { session } = this;
+    const answer = await session.courier.deliver(sent.finish, session.credentials, this.call, () => {
       attempt.sent = sent;
-      this.session.memory.keep(this.#intent, attempt);
+      session.memory.keep(this.#intent, attempt);
     });
+    if (!sent.unanchored || answer.kind !== "invalid" || answer.objection !== "malformed") return answer;
+    [sent.finish, sent.unanchored, session.ticketOfAnOldFleet] = [sent.unanchored, undefined, sent.ticket];
+    return this.#send(attempt, sent);
   }
 
   /** Gives the next `Finish`, unless the attempt turns out to have ended. No retry gets round these checks. */
@@ -234,10 +220,8 @@ export class Run {
       // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
       if (this.request.name === "change" && !sent && highest >= LAST_VERSION)
         throw new Stop(objected("too_many_changes"));
-      // A try outside its scope must be sent only once, or its denial would leave a doubt.
-      const isDenied = deed.kind === "try" && session.credentials.scope?.includes(deed.aim.kind) === false;
-      const memos = isDenied ? undefined : session.memos;
-      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded, memos);
+      const anchor = opened.ticket === session.ticketOfAnOldFleet ? undefined : session.anchor;
+      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded, anchor);
     } catch (stop) {
       session.tickets.drop();
       throw stop;
@@ -257,7 +241,6 @@ export class Run {
         if (kind !== "recover") return undefined;
         const key = fromTrueFleet(() => sent.proved!.openParcel(answer.proof, answer.parcel));
         session.memory.unrefunded = [];
-        session.memos.clear();
         // The app now sees which key is in force, and such a bookmark has no more to say.
         if (!this.request.withKey && keepsThePassword(session.receipts.bookmark))
           session.receipts.tell(sent.last);
@@ -265,9 +248,8 @@ export class Run {
       }
       case "wrong":
         return isTry ? session.wasWrong(name!, answer.guessesLeft, false) : undefined;
-      case "retyped":
-        session.memos.settleInherited(answer.memo);
-        return isTry ? session.wasWrong(name!, answer.guessesLeft, false) : undefined;
+      case "repeated":
+        return isTry ? session.wasWrong(name!, answer.guessesLeft, false, true) : undefined;
       case "changed":
         return name && kind !== "recover" ? session.changed(kind) : undefined;
       case "enrolled":
@@ -285,14 +267,9 @@ export class Run {
         // A reset hears it only if no copy is done, and every version that it named is gone.
         return sent.copies === 1 || kind === "reset" ? { result: "no_account" } : this.#overtaken(attempt);
       case "invalid":
-        if (isTry && answer.objection === "malformed" && session.memos.areSent) {
-          // Release 0.2.0 knows no memos.
-          session.memos.areUnknown = true;
-          return undefined;
-        }
         session.tickets.drop();
         if (answer.objection === "moved" && name) {
-          const isInDoubt = isTry && (sent.copies > 1 || sent.hadMemosAt !== undefined);
+          const isInDoubt = isTry && sent.copies > 1;
           return isInDoubt ? this.#overtaken(attempt) : objected(answer.objection);
         }
         if (sent.copies === 1 || answer.objection === "other_key" || answer.objection === "parked")
@@ -345,7 +322,7 @@ export class Run {
         if (present > sent.last) return { result: "no_account" };
         // It may yet arrive, so it stays in the bookmark.
         session.memory.doubts.forget(this.#intent.whole);
-        throw new Stop(this.#ifCounted(attempt, { result: "no_account" }) ?? { result: "no_account" });
+        throw new Stop({ result: "no_account" });
       }
       if (present <= sent.last) throw new Stop("overtaken");
     }
@@ -370,10 +347,9 @@ export class Run {
 
   /** The try has had no effect, and every version that it named is gone. */
   async #bury(attempt: Attempt, present: number): Promise<Ending> {
-    const mayBeCounted = attempt.sent?.hadMemosAt !== undefined;
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
-    if (!mayBeCounted && (!this.#isRepeat || this.request.name === "recover")) return { result: "dead" };
+    if (!this.#isRepeat || this.request.name === "recover") return { result: "dead" };
     const mayBeOurs = present > (this.session.receipts.besides(attempt.name)?.floor ?? present);
     const obstacle = mayBeOurs ? await this.session.explain(present, this.call) : "overtaken";
     if (!obstacle) return this.#bury(attempt, await this.#present());

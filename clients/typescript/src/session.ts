@@ -1,11 +1,11 @@
 // What lasts from one call of an account to the next, and the calls that carry no password.
 
+import { Anchor, type Verdicts } from "./anchor.js";
 import { boundBy, hasOthers, names, trace, verdictOn, writesOf, type Bookmark } from "./bookmark.js";
 import type { Attempt } from "./attempt.js";
 import { toFailure, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Memory } from "./memory.js";
-import { Memos } from "./memos.js";
 import type { Settings } from "./options.js";
 import { Stop, denied, isLocked, type Failure, type Outcome, type Wrong } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
@@ -30,7 +30,9 @@ export class Session {
   readonly tickets: Tickets;
   readonly receipts: Receipts;
   readonly memory = new Memory();
-  readonly memos: Memos;
+  readonly anchor: Anchor;
+  /** A box of release 0.3.0 has met a try under it, so later ones go with no anchor. */
+  ticketOfAnOldFleet?: object;
   passwordSetAt?: number;
   /** When the app made its call, the bookmark was of its latest write. */
   knewLatest = false;
@@ -49,11 +51,12 @@ export class Session {
     readonly owner: Owner,
     public credentials: Credentials,
     places: Places,
+    verdicts: Verdicts,
   ) {
     this.courier = new Courier(platform, fleet, settings);
     this.tickets = new Tickets(platform, fleet, owner.account, this.courier);
     this.receipts = new Receipts(owner, places);
-    this.memos = new Memos(owner, places.store?.memos);
+    this.anchor = new Anchor(owner, verdicts, places.store?.anchors);
     this.#terms = newTerms(fleet.stretching);
   }
 
@@ -141,7 +144,7 @@ export class Session {
     const [{ typos }, typo] = [this.memory, old.memory.typos.get(passwordIn(old).folded)];
     old.memory.typos.forget(passwordIn(old));
     if (typo?.first === from && !typos.find(passwordIn(this)))
-      typos.set(passwordIn(this).folded, { ...typo, first: to, last: to, isInherited: true });
+      typos.set(passwordIn(this).folded, { ...typo, first: to, last: to, hasNoTally: true });
   }
 
   /** A write may never leave, whatever the reason, and `resume` must not then give it an earlier one's result. */
@@ -154,7 +157,8 @@ export class Session {
   /** Runs a call that may change what is in doubt. */
   async run(work: () => Promise<Outcome>, isInDoubt: () => boolean): Promise<Outcome> {
     const outcome = await work().catch((error: unknown) => toFailure(error, isInDoubt()));
-    if (outcome.result === "no_account" || isLocked(outcome)) this.memos.clear();
+    if (outcome.result === "no_account" || isLocked(outcome)) this.anchor.remove();
+    else if (outcome.result === "key" || outcome.result === "wrong") this.anchor.noteVerdict();
     return outcome.result === "locked" ? this.wrote(outcome) : outcome;
   }
 
@@ -206,8 +210,8 @@ export class Session {
     throw new Stop(obstacle);
   }
 
-  wasWrong(name: Uint8Array, guessesLeft: number, isOutdated: boolean): Wrong {
-    this.memory.wasWrong(name, isOutdated);
+  wasWrong(name: Uint8Array, guessesLeft: number, isOutdated: boolean, hasNoTally = false): Wrong {
+    this.memory.wasWrong(name, isOutdated, hasNoTally);
     this.receipts.strike(name);
     return { result: "wrong", guessesLeft, ...(isOutdated && { isOutdated }) };
   }
@@ -223,7 +227,7 @@ export class Session {
   wrote(outcome: Outcome, made = Infinity): Outcome {
     this.tickets.drop();
     this.receipts.tell(Infinity);
-    if (made === Infinity) this.memos.clear();
+    if (made === Infinity) this.anchor.remove();
     this.memory.startAfresh(made);
     this.#terms = newTerms(this.fleet.stretching);
     return outcome;

@@ -39,7 +39,7 @@ export type Store = Partial<Lagging> & {
   addNote: (note: string) => void;
   removeNote: (note: string) => void;
   hasNote(note: string): boolean;
-  memos: MemoStore;
+  anchors: AnchorStore;
 };
 
 /** For a store whose disk cannot be reached at once. */
@@ -51,7 +51,11 @@ type Lagging = {
 };
 
 export type Items = Pick<Storage, "getItem" | "setItem" | "removeItem"> &
-  Partial<Lagging> & { keys(): string[] };
+  Partial<Lagging> & {
+    keys(): string[];
+    /** As `getItem`, but with what other tabs have changed since the last `fetch`. */
+    peek?: Storage["getItem"];
+  };
 
 export const itemsOf = (storage: Storage): Items => ({
   keys: () => Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? ""),
@@ -60,18 +64,17 @@ export const itemsOf = (storage: Storage): Items => ({
   removeItem: (key) => storage.removeItem(key),
 });
 
-export type MemoStore = {
-  /** The names that the store's last `list` came across. */
-  listed: string[];
+export type AnchorStore = {
+  /** Stores this anchor unless there is one, and then the mark. */
+  use(name: string, anchor: Uint8Array, mark: Uint8Array): void;
   read(name: string): Uint8Array;
-  add(name: string, memo: Uint8Array): void;
   remove(name: string): void;
 };
 
 /** No account can read this. */
 export const DAMAGED = "damaged";
 export const MARK_DIGITS = 16;
-const MEMO = "hushvault memo ";
+const ANCHOR = "hushvault anchor ";
 const [PREFIX, NOTED, FLOOR] = ["hushvault receipt ", "hushvault noted ", "hushvault floor "];
 /** A note's start and a floor, in place of the start of an item's value. */
 const TOLD = /^-([0-9a-f]{8})([0-9a-f]{4})/;
@@ -88,7 +91,6 @@ export const storeIn = (storage: Items, spare?: () => Storage | undefined): Stor
   list() {
     const keys = storage.keys();
     const under = (prefix: string) => keys.filter((it) => it.startsWith(prefix));
-    this.memos.listed = under(MEMO).map((it) => it.slice(MEMO.length));
     return under(PREFIX).map((key) => {
       const [text, value = "", mark] = [key.slice(PREFIX.length), ...(storage.getItem(key) ?? "").split(".")];
       const [start = "", by, floor] = TOLD.exec(value) ?? [];
@@ -122,15 +124,13 @@ export const storeIn = (storage: Items, spare?: () => Storage | undefined): Stor
   },
   untell: (note) => void succeeds(() => spare?.()?.removeItem(FLOOR + note)),
   remove: (key) => storage.removeItem(key),
-  memos: {
-    listed: [],
-    read(name) {
-      let memo: Uint8Array = new Uint8Array();
-      succeeds(() => (memo = hexToBytes(storage.getItem(MEMO + name)!)));
-      return memo;
+  anchors: {
+    use(name, anchor, mark) {
+      const stored = storage.getItem(ANCHOR + name)?.slice(0, 2 * anchor.length);
+      storage.setItem(ANCHOR + name, (stored ?? bytesToHex(anchor)) + bytesToHex(mark));
     },
-    add: (name, memo) => storage.setItem(MEMO + name, bytesToHex(memo)),
-    remove: (name) => storage.removeItem(MEMO + name),
+    read: (name) => hexToBytes(storage.peek?.(ANCHOR + name) ?? storage.getItem(ANCHOR + name) ?? ""),
+    remove: (name) => storage.removeItem(ANCHOR + name),
   },
   addNote: (note) => storage.setItem(NOTED + note, ""),
   removeNote: (note) => storage.removeItem(NOTED + note),

@@ -251,6 +251,7 @@ test("accounts that share a store hear of each other's writes, and leave a stran
   phone.account = otherTab;
   assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
   assert.equal(await phone.ask(recover(NEW)), "key 10");
+  phone.account.acknowledge();
   assert.deepEqual(readdirSync(keepReceiptsIn), [file]);
 });
 
@@ -366,10 +367,10 @@ test("a receipt that is damaged in its store refuses one try, and not all", asyn
       phone.restart({ keepReceiptsIn });
       await phone.doubt(change, "lose");
       if (typeof keepReceiptsIn === "string") {
-        const file = `${keepReceiptsIn}/${readdirSync(keepReceiptsIn)[0]!}`;
+        const file = `${keepReceiptsIn}/${readdirSync(keepReceiptsIn).find((it) => it.endsWith(".receipt"))!}`;
         writeFileSync(file, damage(readFileSync(file, "utf8")));
       } else {
-        const key = keepReceiptsIn.key(0)!;
+        const key = `hushvault receipt ${phone.receipt}`;
         keepReceiptsIn.setItem(key.replace(phone.receipt!, damage), keepReceiptsIn.getItem(key)!);
         keepReceiptsIn.removeItem(key);
       }
@@ -605,26 +606,10 @@ test("a receipt of 0.2.0 in a full storage refuses one try, and none after a rel
   assert.equal(phone.fleet.sessionStorage.length, 0);
 });
 
-test("a store is listed once for receipts and memos", () => {
+test("a store is listed once as an account is made", () => {
   const [phone, storage, listed] = [new Phone(), newStorage(), [] as number[]];
   storage.setItem("the app's own", "");
   storage.key = (at) => (listed.push(at), "the app's own");
   phone.restart({ keepReceiptsIn: storage });
   assert.deepEqual(listed, [0]);
-});
-
-// See journal/bugs/a-new-process-forgets.md.
-test("known issue: a tab that was open before another's typo got no answer sends no memo", async () => {
-  const [phone, keepReceiptsIn, TRY_AFTER] = [new Phone(), newStorage(), 6];
-  const earlier = phone.restart({ keepReceiptsIn });
-  phone.restart({ keepReceiptsIn });
-  await phone.doubt(recover(TYPO), "lose", isFinish);
-  const sendsMemos = async (account: typeof earlier) => {
-    phone.account = account;
-    await phone.doubt(recover(TYPO), "hold", isFinish);
-    return phone.held.at(-1)!.message[0] === TRY_AFTER;
-  };
-  const sends = await sendsMemos(earlier);
-  assert.ok(await sendsMemos(phone.restart({ keepReceiptsIn })));
-  assert.throws(() => assert.ok(sends, "known issue"), /known issue/);
 });

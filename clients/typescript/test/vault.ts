@@ -24,8 +24,8 @@ import {
   type Heard,
 } from "./fake-fleet.js";
 
-/** It ignores memos, as a box does in format 5. */
-const [TRIES, ENROLL, RESET] = [[0, 6], 1, 2];
+const ANCHORED_TRY = 7;
+const [TRIES, ENROLL, RESET] = [[0, ANCHORED_TRY], 1, 2];
 const [RECOVER, CHANGE] = [0, 1];
 const [WRITE, STATUS, RECALL, RECALL_RESET] = [1, 2, 4, 5];
 
@@ -48,6 +48,8 @@ export class Vault {
   /** The ids of the tries that were counted, and of the writes that took effect, in order. */
   readonly wrong: string[] = [];
   readonly done: string[] = [];
+  readonly #tags = new Set<string>();
+  knowsNoAnchors = false;
 
   get guessesLeft(): number {
     return 10 - this.wrong.length;
@@ -100,6 +102,7 @@ export class Vault {
   #finish(heard: Heard): Uint8Array {
     const [reader, id] = [new Reader(heard.message), idIn(heard)];
     const [kind, [era, version]] = [reader.byte(), heard.ticket!];
+    if (kind === ANCHORED_TRY && this.knowsNoAnchors) return join(14, 0);
     if (this.wrong.includes(id)) return join(3, 9 - this.wrong.indexOf(id));
     if (kind !== ENROLL && this.done.includes(id)) return ANSWER.changed;
     if (this.guessesLeft === 0) return ANSWER.locked;
@@ -115,7 +118,7 @@ export class Vault {
     }
     if (!this.record) return ANSWER.noAccount;
     if (version !== this.version % 256) return ANSWER.again;
-    if (kind !== RESET) return this.#judge(id, reader);
+    if (kind !== RESET) return this.#judge(id, reader, kind === ANCHORED_TRY);
     const check = sha256(join("hushvault v2 reset check", reader.bytes(48).subarray(16))).subarray(0, 16);
     return equalBytes(check, this.record.resetCheck) ? this.#write(id, readRecord(reader)) : ANSWER.otherKey;
   }
@@ -129,7 +132,7 @@ export class Vault {
     return G.add(N.multiplyUnsafe(this.#w0));
   }
 
-  #judge(id: string, reader: Reader): Uint8Array {
+  #judge(id: string, reader: Reader, hasAnchor: boolean): Uint8Array {
     const [account, X, proof] = [reader.bytes(reader.varint()), reader.bytes(32), reader.bytes(32)];
     const { verifier, wrappedKey } = this.record!;
     const [Y, Z] = [this.#share.toBytes(), Point.fromBytes(X).subtract(M.multiplyUnsafe(this.#w0)).toBytes()];
@@ -138,6 +141,14 @@ export class Vault {
     const main = sha256(join(...fields.flatMap((field) => [numberToBytesLE(field.length, 8), field])));
     const confirmation = kdf(main, "ConfirmationKeys", 64);
     if (!equalBytes(proof, hmac(sha256, confirmation.subarray(0, 32), Y))) {
+      if (hasAnchor) {
+        if (reader.byte() === CHANGE) readRecord(reader);
+        reader.bytes(32 * reader.varint());
+        const rest = Point.fromBytes(X).subtract(G.multiplyUnsafe(bytesToNumberLE(reader.bytes(32))));
+        const tag = `${this.version} ${rest.toHex()}`;
+        if (this.#tags.has(tag)) return join(20, this.guessesLeft);
+        this.#tags.add(tag);
+      }
       this.wrong.push(id);
       return join(3, this.guessesLeft);
     }

@@ -12,6 +12,7 @@ import { encodeFinish, encodeOpen, type Finish, type Purpose } from "../src/prot
 import { pack } from "../src/protocol/packet.js";
 import { Secrets, resetSecret } from "../src/protocol/password.js";
 import { join } from "../src/protocol/primitives.js";
+import { Exchange } from "../src/protocol/exchange.js";
 import { sealAnswer } from "./fake-fleet.js";
 
 export const workspaceFile = (path: string) =>
@@ -34,10 +35,9 @@ export async function computeSealed(given: typeof vectors.sealed) {
   const [first] = vectors.exchanges;
   const owner = { fleet: bytes(first.fleet), account: first.account };
   const [token, backupKey] = [vectors.tokens.valid[0], bytes(first.backup_key)];
-  const record = new Secrets(bytes(first.stretched), first.stretching, undefined, "nfkc").record(
-    backupKey,
-    owner,
-  );
+  const secrets = new Secrets(bytes(first.stretched), first.stretching, undefined, "nfkc");
+  const record = secrets.record(backupKey, owner);
+  const offset = new Exchange(secrets, owner, bytes(first.client_entropy)).offsetFrom(bytes(given.anchor));
   const secret = resetSecret(backupKey, owner);
 
   const pass = bytes(given.pass);
@@ -67,6 +67,7 @@ export async function computeSealed(given: typeof vectors.sealed) {
     enroll: { kind: "enroll", id: writeId, version: 300, record },
     reset: { kind: "reset", id: writeId, secret, record },
     delete: { kind: "delete" },
+    anchored: { ...typed, kind: "anchored_try", aim: { kind: "recover" }, earlier: [], offset },
   };
   const finishing = sealFinish(ticket, finishes.recover!, bytes(given.finish_salt));
   const answer = sealAnswer(finishing.answerSecret, bytes(given.answers.key), bytes(given.answer_salt));
@@ -98,6 +99,7 @@ export async function computeSealed(given: typeof vectors.sealed) {
       recall_reset: purpose("recall_reset", writeId),
       reset: purpose("reset"),
     },
+    offset: hex(offset),
     open_call: hex(opening.bytes),
     open_answer_secret: hex(opening.answerSecret),
     open_answer: hex(

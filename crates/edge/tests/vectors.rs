@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::time::{Duration, UNIX_EPOCH};
 
 use hushvault_edge::envelope::{Recipient, TicketExt};
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::packet::{Packer, ReplyExt};
 use hushvault_edge::pass::{Credentials, Pass, PassSecret};
 use hushvault_edge::password::{NewRecordExt, Stretched};
@@ -197,6 +198,13 @@ fn every_message_and_the_reset_secret_are_as_published() {
         json!([sealed["reset_secret"], sealed["reset_check"]])
     );
 
+    let entropy: Vec<u8> = bytes(first, "client_entropy");
+    let typed = Prover::new(password.clone(), &entropy.try_into().unwrap());
+    let offset = typed.offset_from(&bytes(sealed, "anchor"));
+    assert_eq!(json!(offset), sealed["offset"]);
+    let Finish::Try(recovery) = a_try(first, Aim::Recover, &[]) else {
+        unreachable!()
+    };
     for (name, finish) in [
         ("recover", a_try(first, Aim::Recover, &[])),
         (
@@ -222,6 +230,7 @@ fn every_message_and_the_reset_secret_are_as_published() {
             }),
         ),
         ("delete", Finish::Delete),
+        ("anchored", Finish::AnchoredTry(recovery, offset)),
     ] {
         assert_eq!(encoded(&finish), sealed["finishes"][name], "{name}");
     }

@@ -180,6 +180,10 @@ impl Target for Calls {
                 1,
                 Finish::TryAfter(phone::wrong_try(1), vec![link(0), link(1)]),
             ),
+            (
+                2,
+                Finish::AnchoredTry(phone::wrong_try(2), Offset::new([2; 32])),
+            ),
             (0, aimed(0, Aim::Recover)),
             (1, aimed(1, Aim::Change(phone::record(1)))),
             (2, aimed(2, Aim::Erase)),

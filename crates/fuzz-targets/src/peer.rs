@@ -101,6 +101,13 @@ fn rare_batches() -> Vec<Vec<u8>> {
             false,
             [[1_u8; 32]; 2],
         )),
+        // An `Attempt` with a tag, which names one tally that has a tag.
+        encode(&(
+            (0_u8, account, 1_u8, write.0),
+            ([3_u8, 0, 0, 1], [1_u8; 16]),
+            (1_u8, write.0, Some([1_u8; 6])),
+            [1_u8; 32],
+        )),
         // `Move`, to discard a copy, to bring a count and to leave.
         encode(&(23_u8, ending, (3_u8, lineage, Some(1_u8)), true, order)),
         encode(&(

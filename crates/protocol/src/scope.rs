@@ -67,11 +67,13 @@ impl Scope {
     pub fn may_finish(self, finish: &Finish) -> bool {
         self.has_any(match finish {
             Finish::Memo(..) => return false,
-            Finish::Try(typed) | Finish::TryAfter(typed, _) => match typed.aim {
-                Aim::Recover | Aim::RecoverAgain => RECOVER,
-                Aim::Change(_) => CHANGE,
-                Aim::Erase => ERASE,
-            },
+            Finish::Try(typed) | Finish::TryAfter(typed, _) | Finish::AnchoredTry(typed, _) => {
+                match typed.aim {
+                    Aim::Recover | Aim::RecoverAgain => RECOVER,
+                    Aim::Change(_) => CHANGE,
+                    Aim::Erase => ERASE,
+                }
+            }
             Finish::Enroll(_) => ENROLL,
             Finish::Reset(_) => RESET,
             Finish::Delete => DELETE,

@@ -134,6 +134,11 @@ pub fn stretch(password: u32) -> Stretched {
 }
 
 impl Call {
+    /// Three phones in four keep one.
+    pub fn anchor(&self) -> Option<[u8; 32]> {
+        (self.entropy.first_chunk().copied()).filter(|it| it[0] % 4 > 0 && !self.manner.real)
+    }
+
     /// Two calls with no `x` would make the same proof under one ticket, and the wiretap could not tell them apart.
     pub fn is_prepared(&self) -> bool {
         let Manner {

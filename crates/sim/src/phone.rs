@@ -8,6 +8,7 @@ use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::exchange;
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_edge::password::{BackupKey, NewRecordExt};
+use hushvault_kernel::formats::AFTER_0_3_0;
 use hushvault_protocol::Version;
 use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::exchange::{Binding, Proof, Share};
@@ -149,7 +150,15 @@ impl World {
     }
 
     fn prove(&mut self, index: usize, opened: &Opened) -> Checked {
+        let mut tabs = [false, true]
+            .into_iter()
+            .take(1 + usize::from(self.is_retyped(index)));
+        tabs.try_for_each(|is_retyped| self.prove_in_one_tab(index, opened, is_retyped))
+    }
+
+    fn prove_in_one_tab(&mut self, index: usize, opened: &Opened, is_retyped: bool) -> Checked {
         let call = &mut self.clients.calls[index];
+        let anchor = call.anchor();
         if call.result.is_some() || call.manner.abandons || opened.version < call.progress.version {
             return Ok(());
         }
@@ -158,7 +167,7 @@ impl World {
             account,
             op,
             share,
-            entropy,
+            mut entropy,
             password,
             enrollment_id,
             key,
@@ -179,8 +188,9 @@ impl World {
             _ => password,
         };
         let binding = self.binding(index);
-        let proved =
-            exchange::Prover::new(stretch(password), &entropy).prove(&binding, &opened.share);
+        entropy[63] ^= u8::from(is_retyped);
+        let prover = exchange::Prover::new(stretch(password), &entropy);
+        let proved = prover.prove(&binding, &opened.share);
         let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
         let aim = match op {
             Op::Owner(_, Deed::Change(new)) => Aim::Change(self.new_record(index, new)),
@@ -196,7 +206,7 @@ impl World {
         }
         let typed = Try {
             account: binding.account,
-            share,
+            share: if is_retyped { prover.share() } else { share },
             proof: proof.clone(),
             aim,
             earlier,
@@ -207,8 +217,20 @@ impl World {
             proof,
             exchange: Some(exchange),
         };
-        self.finish(index, &opened.ticket, &Finish::Try(typed), Some(guess));
+        let finish = match anchor {
+            Some(anchor) => Finish::AnchoredTry(typed, prover.offset_from(&anchor)),
+            None => Finish::Try(typed),
+        };
+        self.finish(index, &opened.ticket, &finish, Some(guess));
         Ok(())
+    }
+
+    /// Whether another tab types the same typo at the same time. Every check takes its try for a retry of the call's own.
+    pub fn is_retyped(&self, index: usize) -> bool {
+        let call = &self.clients.calls[index];
+        call.op == Op::Try(Guess::Wrong)
+            && call.anchor().is_some_and(|it| it[1] % 2 == 1)
+            && self.plan.format >= AFTER_0_3_0
     }
 
     /// Any try may list anything: the wrong tries on its own account, some more than once, and those on others.
@@ -431,7 +453,20 @@ impl World {
             }
             Answer::Exists => self.conclude(index, Got::Exists, None, None),
             Answer::Locked => self.conclude(index, Got::Locked, None, None),
-            Answer::Retyped { .. } => unreachable!("this phone keeps no memos"),
+            // The other tab's try is the one that is counted, and hears the count that it left.
+            Answer::Repeated { .. } => {
+                let is_its_twin = |at: &usize| {
+                    let other = self.clients.envelopes.get(*at);
+                    other.is_some_and(|it| it.call == index && it.guess.is_some())
+                };
+                let beside = [envelope - 1, envelope + 1].into_iter();
+                for twin in Vec::from_iter(beside.filter(is_its_twin)) {
+                    self.post(twin);
+                }
+            }
+            Answer::Retyped { .. } => {
+                unreachable!("this phone keeps no memos")
+            }
             Answer::Whereabouts(_) => unreachable!("this phone knows one fleet"),
             Answer::NoAccount => self.conclude(index, Got::NoAccount, None, None),
         }

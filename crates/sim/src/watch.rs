@@ -377,6 +377,7 @@ impl World {
         let left = match *answer {
             Answer::Key { guesses_left, .. }
             | Answer::Wrong { guesses_left }
+            | Answer::Repeated { guesses_left }
             | Answer::Enrolled { guesses_left }
             | Answer::Active { guesses_left } => guesses_left,
             Answer::Locked if !changes => 0,
@@ -437,7 +438,9 @@ impl World {
             Answer::Invalid(_) | Answer::Denied(_) => {
                 return Err((4, "to a well-formed request"));
             }
-            Answer::Key { .. } => rule(4, own_proof, "before a majority had synced its attempt")?,
+            Answer::Key { .. } | Answer::Repeated { .. } => {
+                rule(4, own_proof, "before a majority had synced its attempt")?
+            }
             Answer::Wrong { .. } | Answer::Changed => rule(
                 4,
                 self.majority_has_try(envelope),
@@ -477,7 +480,7 @@ impl World {
 
     fn check_verdict(&mut self, envelope: usize, arrival: Arrival, answer: &Answer) -> Kept {
         let Envelope { call, guess, .. } = &self.clients.envelopes[envelope];
-        let call = &self.clients.calls[*call];
+        let (is_retyped, call) = (self.is_retyped(*call), &self.clients.calls[*call]);
         let at_most_left = usize::from(GUESSES).saturating_sub(arrival.wrong_tries);
         match *answer {
             Answer::Wrong { guesses_left } => {
@@ -521,6 +524,15 @@ impl World {
                 rule(
                     5,
                     (1..=at_most_left).contains(&guesses_left.into()),
+                    "but forgot a wrong guess",
+                )
+            }
+            Answer::Repeated { guesses_left } => {
+                let is_wrong = guess.as_ref().is_some_and(|it| it.password != RIGHT);
+                rule(1, is_retyped && is_wrong, "to a try that repeats no typo")?;
+                rule(
+                    5,
+                    usize::from(guesses_left) <= at_most_left,
                     "but forgot a wrong guess",
                 )
             }

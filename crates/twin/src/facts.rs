@@ -110,6 +110,7 @@ pub(crate) fn most_recalls(log: u8, rows_in_each: usize) -> Vec<Command> {
             account: AccountHash(std::array::from_fn(|at| hash.as_bytes()[at])),
             log,
             held: Some(TryId([1; _])),
+            tag: None,
             fence: 0,
             changed: u64::MAX,
         })

@@ -94,7 +94,7 @@ impl Oracle {
             if head.in_force() == Err(NoRecord::Locked) {
                 continue;
             }
-            if row.held.is_some_and(|id| !head.tallies.has(id)) {
+            if row.guess().is_some_and(|it| head.tallies.lacks(it)) {
                 return Err("a lane forgot a try that was not tallied by its floor");
             }
             if usize::from(row.log) == ledger.log() && !head.untold.is_empty() {

@@ -292,7 +292,9 @@ impl Audit<'_> {
         let (mut account, mut rows) = (carried.map(|((account, _), _)| account), Vec::new());
         match &command {
             Command::Close(closure) => account = Some(closure.account()),
-            Command::Forget(_) => rows.extend(ledger.lanes.rows().copied()),
+            Command::Forget(_) | Command::TaggedForget(..) => {
+                rows.extend(ledger.lanes.rows().copied())
+            }
             _ => {}
         }
         let heads = &mut carried.map(|(_, head)| head).into_iter();
@@ -361,6 +363,8 @@ fn apply(
             match ruling {
                 // A rewrite's attempt may be sound, and its head too old.
                 Ruling::Void => {}
+                // Its password is counted already, and it is not charged.
+                Ruling::Retyped(None, _) => {}
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }

@@ -66,6 +66,7 @@ export function durable(storage: Storage): Items | undefined {
   return {
     keys: () => [...new Set([...local.keys(), ...copies.keys()])].filter((it) => changes.get(it) !== null),
     getItem,
+    peek: local.getItem,
     setItem: (key, value) => (local.setItem(key, value), change(key, value)),
     removeItem: (key) => (local.removeItem(key), change(key, null)),
     fetch: () => inTurn(read),

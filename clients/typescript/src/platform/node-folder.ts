@@ -3,14 +3,13 @@
 import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { MARK_DIGITS, hash, type MemoStore, type Store, type Stored } from "../store.js";
+import { MARK_DIGITS, hash, type Store, type Stored } from "../store.js";
 
 const [ENDING, TOLD, NOTED] = [".receipt", ".told", ".noted"];
+const ANCHOR = ".anchor";
 
 export const folder = (path: string): Store => ({
-  list() {
-    return list(path, this.memos, []);
-  },
+  list: () => list(path, []),
   add(receipt, mark) {
     fs.mkdirSync(path, { recursive: true });
     const draft = `${randomUUID()}.draft`;
@@ -35,23 +34,21 @@ export const folder = (path: string): Store => ({
   },
   untell: (note) => untell(path, note),
   remove: (name) => fs.rmSync(join(path, name), { force: true }),
-  memos: {
-    listed: [],
-    read: (name) => fs.readFileSync(join(path, name)),
-    add(name, memo) {
+  anchors: {
+    use(name, anchor, mark) {
       fs.mkdirSync(path, { recursive: true });
-      fs.writeFileSync(join(path, name), memo, { flush: true });
+      useAnchor(join(path, name + ANCHOR), anchor, mark);
     },
-    remove: (name) => fs.rmSync(join(path, name), { force: true }),
+    read: (name) => fs.readFileSync(join(path, name + ANCHOR)),
+    remove: (name) => fs.rmSync(join(path, name + ANCHOR), { force: true }),
   },
   addNote: (note) => fs.writeFileSync(join(path, note + NOTED), ""),
   removeNote: (note) => fs.rmSync(join(path, note + NOTED), { force: true }),
   hasNote: (note) => fs.existsSync(join(path, note + NOTED)),
 });
 
-function list(path: string, memos: MemoStore, gone: string[]): Stored[] {
+function list(path: string, gone: string[]): Stored[] {
   const names = namesIn(path);
-  memos.listed = names.filter((name) => name.endsWith(".memo"));
   const [found, notes] = [[] as Stored[], names.filter((name) => name.includes(TOLD)).join()];
   for (const key of names.filter((name) => name.endsWith(ENDING))) {
     let text = "";
@@ -59,7 +56,7 @@ function list(path: string, memos: MemoStore, gone: string[]): Stored[] {
       text = fs.readFileSync(join(path, key), "utf8");
     } catch (error) {
       // Another process has just replaced it, with one that this listing may lack.
-      if (isGone(error) && !gone.includes(key)) return list(path, memos, [...gone, key]);
+      if (isGone(error) && !gone.includes(key)) return list(path, [...gone, key]);
     }
     const told = (note: string) =>
       new RegExp(`${note}\\.(\\d{1,5})\\${TOLD}`).exec(notes)?.slice(1).map(Number)[0];
@@ -69,6 +66,24 @@ function list(path: string, memos: MemoStore, gone: string[]): Stored[] {
 }
 
 const markIn = (name: string) => name.split(".", 2).find((it, at) => at === 1 && it.length === MARK_DIGITS);
+
+/** As crates/client/src/driver/anchor.rs does. Of processes that append at once, all read the first one's bytes. */
+function useAnchor(path: string, anchor: Uint8Array, mark: Uint8Array): void {
+  if ((fs.statSync(path, { throwIfNoEntry: false })?.size ?? 0) < anchor.length) {
+    try {
+      fs.appendFileSync(path, anchor, { flush: true });
+    } catch {
+      // A hole needs no room, and keeps the anchor at zero once there is some.
+      fs.truncateSync(path, anchor.length);
+    }
+  }
+  const file = fs.openSync(path, "r+");
+  try {
+    fs.writeSync(file, mark, 0, mark.length, anchor.length);
+  } finally {
+    fs.closeSync(file);
+  }
+}
 
 function namesIn(path: string): string[] {
   try {

@@ -15,7 +15,8 @@ const PURPOSES = [
   "whereabouts",
   "move",
 ] as const;
-const FINISHES = ["try", "enroll", "reset", "delete", "move", "memo", "try_after"] as const;
+// Only older apps send a memo or a try after one, and hear `retyped`.
+const FINISHES = ["try", "enroll", "reset", "delete", "move", "memo", "try_after", "anchored_try"] as const;
 const STEPS = ["park", "leave", "arrive", "ask", "tell"] as const;
 const WHEREABOUTS = ["vacant", "here", "parked", "left", "arrived", "stayed"] as const;
 const AIMS = ["recover", "change", "erase", "recover_again"] as const;
@@ -23,7 +24,7 @@ const AIMS = ["recover", "change", "erase", "recover_again"] as const;
 const ANSWERS = [
   "exchange", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked",
   "no_account", "again", "allowance_spent", "denied", "invalid", "unseen", "same_key", "whereabouts",
-  "retyped",
+  "retyped", "barred", "repeated",
 ] as const;
 // prettier-ignore
 const DENIALS = [
@@ -57,14 +58,11 @@ export type Write =
   | { kind: "reset"; id: Uint8Array; secret: Uint8Array; record: NewRecord }
   | { kind: "delete" };
 
-/** A sealed memo, and the new try's offset from the scalar that was stored with it. */
-export type Link = { memo: Uint8Array; offset: Uint8Array };
 type Tried = { account: string; share: Uint8Array; proof: Uint8Array; aim: Aim; earlier: Uint8Array[] };
 
 export type Finish =
   | ({ kind: "try" } & Tried)
-  | ({ kind: "try_after"; links: Link[] } & Tried)
-  | { kind: "memo"; share: Uint8Array; offset: Uint8Array }
+  | ({ kind: "anchored_try"; offset: Uint8Array } & Tried)
   | { kind: "move"; account: string; move: Move }
   | Write;
 
@@ -97,8 +95,7 @@ export type Answer =
     }
   | { kind: "ticket"; ticket: Ticket }
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
-  | { kind: "wrong" | "enrolled" | "active"; guessesLeft: number }
-  | { kind: "retyped"; memo: number; guessesLeft: number }
+  | { kind: "wrong" | "repeated" | "enrolled" | "active"; guessesLeft: number }
   | { kind: "vacant" | "unseen"; version: number }
   | { kind: "whereabouts"; whereabouts: Whereabouts }
   | { kind: "denied"; denial: Denial }
@@ -118,12 +115,8 @@ function fieldsOf(finish: Finish): Uint8Array[] {
       const encodedAim = join(AIMS.indexOf(aim.kind), aim.kind === "change" ? encodeRecord(aim.record) : "");
       return [text(account), share, proof, encodedAim, varint(earlier.length), ...earlier];
     }
-    case "try_after": {
-      const links = finish.links.map(({ memo, offset }) => join(varint(memo.length), memo, offset));
-      return [...fieldsOf({ ...finish, kind: "try" }), varint(links.length), ...links];
-    }
-    case "memo":
-      return [finish.share, finish.offset];
+    case "anchored_try":
+      return [...fieldsOf({ ...finish, kind: "try" }), finish.offset];
     case "enroll":
       return [finish.id, varint(finish.version), encodeRecord(finish.record)];
     case "reset":
@@ -189,11 +182,12 @@ function readAnswer(reader: Reader): Answer {
     case "key":
       return { kind, proof: reader.bytes(32), parcel: reader.bytes(64), guessesLeft: reader.byte() };
     case "wrong":
+    case "repeated":
     case "enrolled":
     case "active":
       return { kind, guessesLeft: reader.byte() };
     case "retyped":
-      return { kind, memo: reader.byte(), guessesLeft: reader.byte() };
+      throw new RangeError("no memo was sent");
     case "vacant":
     case "unseen":
       return { kind, version: reader.varint() };

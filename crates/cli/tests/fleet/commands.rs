@@ -384,3 +384,26 @@ fn a_key_and_a_paper_are_synced_and_then_their_folder() {
         "charter charter.json --despite-warnings --stand-in-chips --no-pepper --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer}"
     ));
 }
+
+/// See `journal/one-anchor.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
+async fn a_typo_is_charged_again_only_after_the_person_has_seen_a_verdict() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let mut same = Phone::of(&rig, 0);
+    for _ in 0..6 {
+        let deaf = Phone {
+            state: same.state,
+            deadline_ms: 3000,
+            ..going_deaf(&rig)
+        };
+        deaf.expect(&["recover"], "typo", "unknown", 15);
+        same.state = deaf.state;
+    }
+    for left in (0..10).rev() {
+        let answer = same.expect(&["recover"], "typo", "wrong", 11);
+        assert_eq!(answer["guesses_left"], left);
+    }
+    same.expect(&["recover"], &password(0), "locked", 12);
+}

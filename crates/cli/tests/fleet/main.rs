@@ -37,6 +37,7 @@ mod split_ledgers;
 mod ssh;
 mod successor;
 mod terminal;
+mod typos;
 mod upkeep;
 mod versions;
 mod worn;

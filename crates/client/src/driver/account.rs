@@ -15,7 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::doubts::Steps;
-use super::memos::MemoFolder;
+use super::anchor::AnchorFile;
 use super::receipts::Receipts;
 use super::typing::{Stretcher, Typing};
 use super::watch::Watch;
@@ -94,10 +94,10 @@ impl Account {
         if self.moving.is_some() && self.faces_the_new() {
             bindings.reverse();
         }
-        let (folder, receipts) = (folder.into(), self.receipts.clone());
+        let (folder, verdicts) = (folder.into(), self.wires.client.0.verdicts.clone());
         for session in self.sessions_mut() {
-            let memos = MemoFolder::new(folder.clone(), receipts.clone(), session.binding());
-            session.keep_memos_in(memos);
+            let anchor = AnchorFile::new(&folder, session.binding(), verdicts.clone());
+            session.keep_anchor_in(anchor);
         }
         self.receipts.set_folder(folder, bindings);
         self.save_receipts();
@@ -380,6 +380,13 @@ impl Account {
             }
         }
         ending
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.hear_of_cancels(false);
+        self.sessions_mut().for_each(Session::leave);
     }
 }
 

@@ -1,10 +1,10 @@
 //! Runs the state machine on tokio.
 
 mod account;
+mod anchor;
 mod generations;
 mod http;
 mod last_flight;
-mod memos;
 mod race;
 mod receipts;
 mod refresh;
@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 
 use crate::machine::{Bookmark, Fleet, Session};
 use crate::{AccountId, BadAccount, BadFleet, Credentials, FleetFile, Options};
+use anchor::Verdicts;
 use http::Http;
 use transport::{System, Transport};
 use wires::Wires;
@@ -42,6 +43,7 @@ struct Shared {
     transport: Box<dyn Transport>,
     cores: usize,
     stretches: Arc<Semaphore>,
+    verdicts: Verdicts,
 }
 
 /// All that follows from one fleet file.
@@ -108,6 +110,7 @@ impl Client {
             transport,
             cores,
             stretches,
+            verdicts: Verdicts::default(),
         })))
     }
 
@@ -151,27 +154,29 @@ impl Client {
         mut options: Options,
     ) -> Result<Account, BadAccount> {
         let for_the_old = credentials.predecessor.take();
-        let mut account = self.account_in(self.edition(), name, credentials, options.clone())?;
+        let (session, wires) =
+            self.session_in(self.edition(), name, credentials, options.clone())?;
+        let mut account = Account::new(session, wires);
         if let Some(edition) = &self.0.predecessor {
             let (file, credentials) = (
                 edition.fleet.file(),
                 for_the_old.ok_or(BadAccount::Predecessor)?,
             );
             options.site.take_if(|site| *site >= file.sites.len());
-            let old = self.account_in(edition.clone(), name, *credentials, options)?;
+            let old = self.session_in(edition.clone(), name, *credentials, options)?;
             let (fleet, root) = (file.fleet, file.root.expect("a predecessor has a root"));
             account.succeed(old, Predecessor { fleet, root });
         }
         Ok(account)
     }
 
-    fn account_in(
+    fn session_in(
         &self,
         edition: Arc<Edition>,
         name: &str,
         credentials: Credentials,
         options: Options,
-    ) -> Result<Account, BadAccount> {
+    ) -> Result<(Session, Wires), BadAccount> {
         let site = options.site;
         let session = Session::new(
             edition.fleet.clone(),
@@ -180,9 +185,6 @@ impl Client {
             options,
             &mut rand::rng(),
         )?;
-        Ok(Account::new(
-            session,
-            Wires::new(self.clone(), edition, site),
-        ))
+        Ok((session, Wires::new(self.clone(), edition, site)))
     }
 }

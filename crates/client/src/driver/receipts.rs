@@ -62,8 +62,6 @@ struct Folder {
     /// Every file that it has read or made, with the floor that was told of it. If one that will not go were read again,
     /// it would have every try refused.
     seen: HashSet<(String, Option<Told>)>,
-    /// The files that were no receipts, at the last look.
-    others: Vec<String>,
 }
 
 /// A floor, and the number of the binding that it is for.
@@ -78,14 +76,13 @@ impl std::fmt::Debug for Receipts {
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
         self.confirm_warning();
-        let (known, damaged, seen, others) = Default::default();
+        let (known, damaged, seen) = Default::default();
         self.lock().folder = Some(Folder {
             path,
             bindings,
             known,
             damaged,
             seen,
-            others,
         });
     }
 
@@ -97,13 +94,6 @@ impl Receipts {
     pub fn load(&self) -> io::Result<Vec<String>> {
         self.confirm_earlier_warnings();
         (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), Folder::load)
-    }
-
-    /// The other files with this prefix that the last look found.
-    pub fn last_listed(&self, prefix: &str) -> Vec<String> {
-        let places = self.lock();
-        let names = places.folder.iter().flat_map(|it| &it.others);
-        names.filter(|it| it.starts_with(prefix)).cloned().collect()
     }
 
     /// No other thread saves between the making of the receipt and its saving.
@@ -218,9 +208,7 @@ impl Folder {
         'listing: loop {
             let (names, mut unseen) = (self.names()?, Vec::new());
             let notes = Vec::from_iter(names.iter().filter(|it| it.contains(TOLD)).cloned());
-            let receipts;
-            (receipts, self.others) = names.into_iter().partition(|it| it.ends_with(ENDING));
-            for name in receipts {
+            for name in names.into_iter().filter(|it| it.ends_with(ENDING)) {
                 let told = self.told(&notes, &name).iter().map(|it| it.1).max();
                 if self.seen.contains(&(name.clone(), told)) {
                     continue;

@@ -7,6 +7,7 @@ use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
 use super::bookmark::Write;
+use super::timing::Work;
 use crate::Spelling;
 use crate::password::Terms;
 
@@ -19,13 +20,12 @@ pub struct Attempt {
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
     pub last_finish: Option<SealedCall>,
+    /// The same without its anchor, for a box that knows none. It has the same ticket and proof, and so is only a copy.
+    pub unanchored: Option<SealedCall>,
     /// The lowest version that it may have replaced, or been counted on.
     pub first: Version,
     /// The version that its last `Finish` was for.
     pub last: Version,
-    /// The first version that it went to with memos. No recall shows whether it was counted there as one of theirs,
-    /// since that would test a password for free.
-    pub had_memos_at: Option<Version>,
 }
 
 pub enum Deed {
@@ -56,9 +56,9 @@ impl Attempt {
             deed,
             unsettled: 0,
             last_finish: None,
+            unanchored: None,
             first: Version::MAX,
             last: 0,
-            had_memos_at: None,
         }
     }
 
@@ -123,14 +123,13 @@ impl Attempt {
         }
     }
 
-    pub fn writes(&self) -> bool {
-        !matches!(
-            self.deed,
+    pub fn work(&self) -> Work {
+        match self.deed {
             Deed::Try {
-                aim: Aim::Recover,
-                ..
-            }
-        )
+                aim: Aim::Recover, ..
+            } => Work::InALane,
+            _ => Work::AtHome,
+        }
     }
 
     /// `None` if the box's share is no valid point, or a try has no record.

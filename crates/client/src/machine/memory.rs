@@ -39,8 +39,8 @@ pub struct Typo {
     pub share: Share,
     pub first: Version,
     pub last: Version,
-    /// The predecessor judged it, on the record of which this fleet's is a copy.
-    pub is_inherited: bool,
+    /// No recall finds it: it repeated an earlier try, or the predecessor judged it.
+    pub has_no_tally: bool,
     spelling: Spelling,
 }
 
@@ -180,7 +180,7 @@ impl Memory {
                     share,
                     first,
                     last,
-                    is_inherited: false,
+                    has_no_tally: false,
                     spelling,
                 },
             );
@@ -207,9 +207,13 @@ impl Memory {
     #[cfg(feature = "driver")]
     pub fn inherit(&mut self, intent: Intent, mut typo: Typo, (from, to): (Version, Version)) {
         if typo.first == from && typo.spelling == Spelling::Folded && self.typo(&intent).is_none() {
-            (typo.first, typo.last, typo.is_inherited) = (to, to, true);
+            (typo.first, typo.last, typo.has_no_tally) = (to, to, true);
             self.typos.push((intent, typo));
         }
+    }
+
+    pub fn was_a_repeat(&mut self, share: Share) {
+        (self.typos.iter_mut()).for_each(|(_, it)| it.has_no_tally |= it.share == share);
     }
 
     pub fn forget_typo(&mut self, share: Share) {

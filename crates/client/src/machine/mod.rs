@@ -3,7 +3,7 @@
 //! ```text
 //! session    one account: tickets, tries and doubt. It alone decides what an answer means.
 //!   memory, bookmark    what outlives a request, and what outlives the process
-//!   memos               what outlives it of a try
+//!   anchor              what outlives it of a try
 //! courier    gets one sealed call to a box, and its answer back. It decides nothing but the wait.
 //!   datagrams, https    the two ways that it races
 //!     lookout           probes while the person types
@@ -14,6 +14,7 @@
 //! To drive a [`Session`], give it an [`Event`], carry out its [`Effect`]s in order, and give it
 //! [`Event::Timer`] at [`Session::wake_at`]. Times count from any one moment that the driver likes.
 
+mod anchor;
 mod attempt;
 mod bookmark;
 mod courier;
@@ -23,7 +24,6 @@ mod held_password;
 mod https;
 mod lookout;
 mod memory;
-mod memos;
 mod operation;
 mod receipt;
 mod search;
@@ -38,12 +38,12 @@ use rand_core::CryptoRng;
 
 use crate::{Obstacle, Outcome};
 
+pub use anchor::AnchorStore;
 #[cfg(feature = "driver")]
 pub(crate) use bookmark::Bookmark;
 pub use fleet::{BadFleet, Fleet, GatewayId};
 #[cfg(feature = "driver")]
 pub(crate) use memory::Memory;
-pub use memos::MemoStore;
 pub use operation::{AppRequest, Stretch, StretchResult};
 #[cfg(feature = "driver")]
 pub(crate) use session::errand::{Errand, Question};

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "driver")]
 mod addresses;
+mod anchor;
 mod bookmarks;
 #[cfg(feature = "driver")]
 mod by_https;
@@ -10,7 +11,6 @@ mod distances;
 mod driver;
 mod failover;
 mod hostile;
-mod memos;
 mod model;
 mod onset;
 mod pepper;

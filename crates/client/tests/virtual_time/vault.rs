@@ -38,6 +38,8 @@ pub struct Vault {
     pub wrong: HashSet<Share>,
     /// The count that each wrong try left.
     left: HashMap<Share, u8>,
+    tags: HashSet<(Version, [u8; 32])>,
+    pub knows_no_anchors: bool,
     pub changed: HashSet<Share>,
     pub last_change: Option<Share>,
     /// The ids of the enrollments and the resets that have taken effect.
@@ -115,6 +117,8 @@ impl Vault {
             locked: false,
             wrong: HashSet::new(),
             left: HashMap::new(),
+            tags: HashSet::new(),
+            knows_no_anchors: false,
             changed: HashSet::new(),
             last_change: None,
             done: HashSet::new(),
@@ -264,25 +268,25 @@ impl Vault {
         let is_current = era == self.era && version == self.version;
         match finish {
             Finish::Move(..) => unreachable!("this fleet has no predecessor"),
-            Finish::Memo(..) => unreachable!("a memo is no call"),
-            Finish::TryAfter(tried, links) => {
-                let same = (0..).zip(&links).find_map(|(memo, link)| {
-                    let Finish::Memo(share, offset) = self.finish_in(&link.memo)? else {
-                        return None;
-                    };
-                    let own = tried.share.less(&link.offset).unwrap();
-                    (share.less(&offset).unwrap().expose() == own.expose()).then_some((memo, share))
-                });
-                let (expected, _) =
-                    (exchange.as_ref().unwrap().finish(&binding(), &tried.share)).unwrap();
-                match same.filter(|_| expected.expose() != tried.proof.expose()) {
-                    None => self.finish((era, version, exchange), Finish::Try(tried)),
-                    Some((memo, share)) => {
-                        self.count(share);
-                        let guesses_left = self.guesses_left();
-                        Answer::Retyped { memo, guesses_left }
-                    }
+            Finish::Memo(..) | Finish::TryAfter(..) => unreachable!("only older apps send memos"),
+            Finish::AnchoredTry(..) if self.knows_no_anchors => {
+                Answer::Invalid(Objection::Malformed)
+            }
+            Finish::AnchoredTry(tried, offset) => {
+                let typing = exchange.as_ref().unwrap().typing(&tried.share, &offset);
+                let (tag, share) = ((version, *typing.unwrap().expose()), tried.share);
+                if is_current
+                    && !self.locked
+                    && !self.wrong.contains(&share)
+                    && self.tags.contains(&tag)
+                {
+                    let guesses_left = self.guesses_left();
+                    return Answer::Repeated { guesses_left };
                 }
+                let before = self.wrong.len();
+                let answer = self.finish((era, version, exchange), Finish::Try(tried));
+                self.tags.extend((self.wrong.len() > before).then_some(tag));
+                answer
             }
             Finish::Try(tried) if self.wrong.contains(&tried.share) => Answer::Wrong {
                 guesses_left: self.left[&tried.share],

@@ -9,7 +9,6 @@
 mod answering;
 pub mod events;
 mod finish;
-mod memos;
 mod moving;
 mod open;
 mod reading;
@@ -17,6 +16,7 @@ pub(crate) mod requests;
 #[cfg(test)]
 mod tests;
 mod ticket;
+mod ties;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -27,7 +27,7 @@ use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::token::{Bearer, Denial, IssuerKey, Issuers};
-use hushvault_protocol::wire::{Answer, Finish, Hint, Link, Objection, Open, Purpose, Reply};
+use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply, Ties};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -102,7 +102,7 @@ enum Content {
     Finish {
         ticket: Ticket,
         finish: Box<Finish>,
-        links: Vec<Link>,
+        ties: Ties,
         current: bool,
     },
     /// An `open` whose token names none of these. This box may have yet to hear of its issuer.
@@ -216,9 +216,9 @@ impl Call {
             Content::Finish {
                 ticket,
                 finish,
-                links,
+                ties,
                 current,
-            } => finish::start(self.line, ticket, (*finish, links), current, finished),
+            } => finish::start(self.line, ticket, (*finish, ties), current, finished),
             Content::UnknownIssuer(known) => {
                 // Log 0 is the first to enact an amendment.
                 let stored = unused(0, Position::GENESIS);
@@ -263,9 +263,9 @@ fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnve
         if !ticket.scope.may_finish(&finish) {
             return Err(Denial::OutOfScope);
         }
-        let (finish, links) = finish.without_links();
+        let (finish, ties) = finish.without_ties();
         Ok(Content::Finish {
-            links,
+            ties,
             current: ticket.is_current(keys, circumstances),
             ticket,
             finish: Box::new(finish),

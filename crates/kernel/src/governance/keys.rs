@@ -8,12 +8,12 @@ use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes_gcm_siv::AeadInOut;
 use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{FleetKey, TicketKey, Unsealer};
-use hushvault_protocol::exchange::Share;
+use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::symmetric::Aes256GcmSiv;
 use hushvault_protocol::wire::NewRecord;
-use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
+use hushvault_protocol::{AccountId, EnrollmentId, FleetId, Version, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
@@ -120,6 +120,7 @@ pub struct Keys {
     founding: InForce,
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
+    typings: Zeroizing<[u8; 32]>,
     calls: Zeroizing<[u8; 32]>,
     ticket_keys: Zeroizing<[u8; 32]>,
     entropy: Zeroizing<[u8; 32]>,
@@ -152,6 +153,7 @@ impl Keys {
             entropy: derive("hushvault 1 entropy of a call", &seed),
             accounts: derive("hushvault 1 account hash", &seed),
             tries: derive("hushvault 1 try id", &seed),
+            typings: derive("hushvault 7 typing", &seed),
             proofs: Aes256Enc::new((&*derive("hushvault 1 expected proof", &seed)).into()),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             released_blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
@@ -273,6 +275,13 @@ impl Keys {
     pub(crate) fn lineage(&self, account: AccountHash, from: &Predecessor) -> Lineage {
         let name = self.name(account, &crate::base::encode(&("lineage", from)));
         Lineage(std::array::from_fn(|at| name.0[at]))
+    }
+
+    /// A caller chooses the typing, so without the key he could search for two that begin alike.
+    pub(crate) fn typing(&self, account: AccountHash, version: Version, typing: &Proof) -> Proof {
+        let mut hasher = blake3::Hasher::new_keyed(&self.typings);
+        hasher.update(&account.0).update(&version.to_le_bytes());
+        Proof::new(hasher.update(typing.expose()).finalize().into())
     }
 
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {

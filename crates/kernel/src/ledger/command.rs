@@ -16,7 +16,7 @@ use crate::ledger::record::{Record, Sealed};
 pub use crate::ledger::rule::{Attempt, Matched};
 use crate::ledger::stamps::Stamps;
 use crate::ledger::takeover::{Recall, Takeover};
-use crate::ledger::tallies::WrongTry;
+use crate::ledger::tallies::{Guess, Tag, WrongTry};
 use crate::ledger::tombstones::Tombstone;
 use crate::ledger::versions::Closure;
 
@@ -64,9 +64,29 @@ pub(crate) enum Command {
     /// From format 6 on, this and the next stand for `Enroll` and `Delete`. In another round they are declined.
     EnrollIn(Round, Enrollment),
     DeleteIn(Round, Deletion),
+    /// From format 7 on, these three stand for `Tally`, `HoldCopy` and `Forget` where a try that they name has a tag.
+    TaggedTally(Tally, Tag),
+    TaggedCopy(HoldCopy, [Option<Tag>; 2]),
+    TaggedForget(Box<Forget>, Vec<Option<Tag>>),
 }
 
 impl Command {
+    pub fn hold_copy(account: AccountHash, Guess { id, tag }: Guess, over: Option<Guess>) -> Self {
+        let (tags, over) = ([tag, over.and_then(|it| it.tag)], over.map(|it| it.id));
+        match (HoldCopy { account, id, over }, tags) {
+            (copy, [None, None]) => Self::HoldCopy(copy),
+            (copy, tags) => Self::TaggedCopy(copy, tags),
+        }
+    }
+
+    pub fn forget(forget: Forget) -> Self {
+        let tags = Vec::from_iter(forget.keep.iter().map(|it| it.tag));
+        match tags.iter().any(Option::is_some) {
+            true => Self::TaggedForget(forget.into(), tags),
+            false => Self::Forget(forget.into()),
+        }
+    }
+
     /// Whether it is a caller's deed. The others only finish what the logs have begun, or are the custodians'.
     pub fn rests_on_a_token(&self) -> bool {
         match self {
@@ -79,6 +99,7 @@ impl Command {
             Self::Forget(_) | Self::EndGeneration(_) | Self::Sweep(_) => false,
             Self::Recall(_) | Self::Takeover(_) | Self::RefillDeletions(_) => false,
             Self::Relocked(_) => false,
+            Self::TaggedTally(..) | Self::TaggedCopy(..) | Self::TaggedForget(..) => false,
         }
     }
 
@@ -90,6 +111,7 @@ impl Command {
             Self::Rewrite(it) => Some((it.attempt.account, Some(it.attempt.try_id))),
             Self::Wait((account, Wait::Place(it))) => Some((*account, Some(it.write.id))),
             Self::Tally(Tally { account, .. })
+            | Self::TaggedTally(Tally { account, .. }, _)
             | Self::Settle(Milestone { account, .. })
             | Self::Skip(Milestone { account, .. })
             | Self::Move(Move { account, .. })
@@ -101,7 +123,10 @@ impl Command {
     }
 
     pub fn earns_a_pardon(&self) -> bool {
-        matches!(self, Self::Tally(_) | Self::HoldCopy(_))
+        matches!(
+            self,
+            Self::Tally(_) | Self::HoldCopy(_) | Self::TaggedTally(..) | Self::TaggedCopy(..)
+        )
     }
 
     pub fn attempt(&self) -> Option<&Attempt> {

@@ -7,6 +7,7 @@ use super::command::{
 use super::dates::Dateline;
 use super::moves::Move;
 use super::takeover::{Recall, Takeover};
+use super::tallies::Tag;
 use super::versions::Closure;
 use crate::base::NeedsWitness;
 use crate::governance::amendment::CharterCommand;
@@ -27,8 +28,8 @@ impl<T> std::ops::Deref for Committed<T> {
 pub(crate) enum CommittedCommand {
     Attempt(Committed<Attempt>),
     Prove(Committed<Attempt>),
-    Tally(Committed<Tally>),
-    HoldCopy(Committed<HoldCopy>),
+    Tally(Committed<Tally>, Option<Tag>),
+    HoldCopy(Committed<HoldCopy>, [Option<Tag>; 2]),
     Enroll(Committed<Enrollment>),
     Change(Committed<Change>),
     Fence(Committed<Fence>),
@@ -71,8 +72,10 @@ impl Committed<Command> {
         match self.0 {
             Command::Attempt(it) => CommittedCommand::Attempt(Committed(it)),
             Command::Prove(it) => CommittedCommand::Prove(Committed(it)),
-            Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
-            Command::HoldCopy(it) => CommittedCommand::HoldCopy(Committed(it)),
+            Command::Tally(it) => CommittedCommand::Tally(Committed(it), None),
+            Command::TaggedTally(it, tag) => CommittedCommand::Tally(Committed(it), Some(tag)),
+            Command::HoldCopy(it) => CommittedCommand::HoldCopy(Committed(it), [None; 2]),
+            Command::TaggedCopy(it, tags) => CommittedCommand::HoldCopy(Committed(it), tags),
             Command::Enroll(it) | Command::EnrollIn(_, it) => {
                 CommittedCommand::Enroll(Committed(it))
             }
@@ -96,6 +99,10 @@ impl Committed<Command> {
             Command::Move(it) => CommittedCommand::Move(Committed(it)),
             Command::Close(it) => CommittedCommand::Close(Committed(it)),
             Command::Forget(it) => CommittedCommand::Forget(Committed(*it)),
+            Command::TaggedForget(mut it, tags) => {
+                (it.keep.iter_mut().zip(tags)).for_each(|(row, tag)| row.tag = tag);
+                CommittedCommand::Forget(Committed(*it))
+            }
             Command::Relocked(it) => CommittedCommand::Relocked(Committed(*it)),
             Command::EndGeneration(it) => CommittedCommand::EndGeneration(Committed(it)),
         }

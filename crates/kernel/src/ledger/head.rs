@@ -12,7 +12,7 @@ use tinyvec::TinyVec;
 pub(crate) use self::bytes::HeadRules;
 use super::moves::Transit;
 use super::stamps::Stamp;
-use super::tallies::{Tallied, Tallies};
+use super::tallies::{Tag, Tallied, Tallies};
 use super::untold::Untold;
 use super::versions::{DELETED, Maker, Past};
 use crate::governance::keys::{AccountHash, TryId};
@@ -70,6 +70,8 @@ pub(super) enum Fact {
     Evicted,
     /// The parked record has come into force, or is gone.
     Unparked,
+    /// Follows the `Wrong` of a try that has a tag.
+    Tagged(Tag),
 }
 
 impl Head {
@@ -95,8 +97,9 @@ impl Head {
         match fact {
             Fact::Enrolled => self.record = Some(self.past.as_mut().map_or(1, Past::next_version)),
             Fact::Wrong(tally) | Fact::Carried(tally) => self.tallies.0.push(tally),
-            // The ten try ids outlive the record, until the account is closed.
-            Fact::Locked => self.record = None,
+            // The ten try ids outlive the record, until the account is closed. The tags make room for the tenth.
+            Fact::Locked => (self.record, self.tallies.1) = Default::default(),
+            Fact::Tagged(tag) => self.tallies.1[self.tallies.0.len() - 1] = Some(tag),
             Fact::Changed { by } => self.supersede(by),
             Fact::Erased { by, enrollment } => {
                 self.supersede(by);

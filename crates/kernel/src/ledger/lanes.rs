@@ -15,6 +15,7 @@ use super::command::{Attempt, Fence, Forget};
 use super::feed::Happening;
 use super::rulings::Ruling;
 use super::stamps::{Stamp, Stamps};
+use super::tallies::{Guess, Tag};
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_LANE_ROWS;
@@ -26,6 +27,9 @@ pub(crate) struct LaneHead {
     pub account: AccountHash,
     pub(super) log: u8,
     pub held: Option<TryId>,
+    /// That try's. Whatever stores or sends a row with a tag has a variant for that.
+    #[serde(skip)]
+    pub tag: Option<Tag>,
     /// The oldest version that this lane still compares with.
     pub fence: Version,
     /// The index of the entry that last changed it, or that kept it from being forgotten.
@@ -38,16 +42,29 @@ impl LaneHead {
             account,
             log,
             held: None,
+            tag: None,
             fence: 0,
             changed: 0,
         }
+    }
+
+    pub fn guess(&self) -> Option<Guess> {
+        self.held.map(|id| Guess { id, tag: self.tag })
+    }
+
+    pub(super) fn hold(&mut self, Guess { id, tag }: Guess) {
+        (self.held, self.tag) = (Some(id), tag);
+    }
+
+    fn to_change(self) -> LaneChange {
+        (self.tag).map_or(LaneChange::Row(self), |tag| LaneChange::Tagged(self, tag))
     }
 }
 
 /// What one lane tells a box about one account.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LaneView {
-    pub held: Option<TryId>,
+    pub held: Option<Guess>,
     pub fence: Version,
     /// In the account's home log. Whatever this lane has forgotten, home had dealt with by then.
     pub floor: Stamp,
@@ -115,6 +132,7 @@ pub(crate) enum LaneChange {
     /// From format 6 on, the feed's events travel here too. Those of one entry follow its position.
     Entry(Position),
     Event(Happening),
+    Tagged(LaneHead, Tag),
 }
 
 #[derive(Default)]
@@ -144,7 +162,7 @@ impl Lanes {
         // In order, since blocks of one name must have the same bytes on every box.
         let mut rows = Vec::from_iter(self.rows().copied());
         rows.sort_unstable_by_key(|it| it.account);
-        let all = (rows.into_iter().map(LaneChange::Row)).chain(self.charges.restate());
+        let all = (rows.into_iter().map(LaneHead::to_change)).chain(self.charges.restate());
         [LaneChange::Restated].into_iter().chain(all).collect()
     }
 
@@ -154,6 +172,10 @@ impl Lanes {
             LaneChange::Row(row) => {
                 let theirs = |it: &LaneHead| it.account == row.account;
                 self.rows.entry(hash(&row), theirs, hash).insert(row);
+            }
+            LaneChange::Tagged(mut row, tag) => {
+                row.tag = Some(tag);
+                self.learn(&LaneChange::Row(row));
             }
             LaneChange::ForgotThrough(index) => {
                 self.rows.retain(|it| it.changed > index);
@@ -180,7 +202,8 @@ impl Lanes {
 
 impl Ledger {
     pub(crate) fn lane_view(&self, account: AccountHash) -> LaneView {
-        let LaneHead { held, fence, .. } = self.lane_head(account);
+        let row = self.lane_head(account);
+        let (held, fence) = (row.guess(), row.fence);
         let floor = self.standing.forgotten.floors[account.home()];
         LaneView { held, fence, floor }
     }
@@ -231,7 +254,7 @@ impl Ledger {
     pub(super) fn put_lane_head(&mut self, head: LaneHead) {
         let (changed, forgotten) = (self.through(), &mut self.standing.forgotten);
         forgotten.rows_between = (forgotten.rows_after().unwrap_or(changed - 1), changed);
-        (self.lanes).change(LaneChange::Row(LaneHead { changed, ..head }));
+        (self.lanes).change(LaneHead { changed, ..head }.to_change());
     }
 
     pub(super) fn attempt(&mut self, attempt: Committed<Attempt>, keys: &Keys) -> Option<Ruling> {
@@ -240,10 +263,10 @@ impl Ledger {
         }
         let account = attempt.account;
         let (ruling, newly_held) = self.with_lane_head(account, |lane, budgets| {
-            let before = lane.held;
+            let before = lane.guess();
             (
                 lane.judge(budgets, attempt, keys),
-                lane.held.filter(|_| lane.held != before),
+                lane.held.filter(|_| lane.guess() != before),
             )
         })?;
         if let Some(id) = newly_held {

@@ -212,8 +212,8 @@ impl Ledger {
         match command.into_kind() {
             CommittedCommand::Attempt(it) => return self.recovery(it, keys),
             CommittedCommand::Prove(it) => return self.attempt(it, keys),
-            CommittedCommand::HoldCopy(it) => {
-                self.with_lane_head(it.account, |lane, _| lane.hold_copy(it))?
+            CommittedCommand::HoldCopy(it, tags) => {
+                self.with_lane_head(it.account, |lane, _| lane.hold_copy(it, tags))?
             }
             CommittedCommand::Fence(it) => self.raise_fence(it)?,
             CommittedCommand::Forget(it) => self.forget(it),
@@ -250,12 +250,12 @@ impl Ledger {
         let proposed = command.proposed_record(keys);
         let (opens, proposed) = (proposed.is_some(), proposed.as_ref());
         match command.into_kind() {
-            CommittedCommand::Tally(it) => {
+            CommittedCommand::Tally(it, tag) => {
                 if self.batch.is_translated {
                     // As on a box that converted after this entry.
                     head.now = Stamp::default();
                 }
-                if let Some(earlier) = self.with_head(head, None, |head, _| head.tally(&it)) {
+                if let Some(earlier) = self.with_head(head, None, |head, _| head.tally(&it, tag)) {
                     let (tallied, held) = (self.tip.through, it.held);
                     let positions = TallyPositions { tallied, held };
                     self.last_tallies.record((it.account, earlier), positions);

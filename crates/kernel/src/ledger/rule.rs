@@ -26,11 +26,11 @@ use super::budgets::Budgets;
 use super::head::{Fact, Head};
 use super::lanes::{LaneHead, LaneView};
 use super::rulings::Ruling;
-use super::tallies::{Tallied, WrongTry};
+use super::tallies::{Guess, Tag, Tallied, WrongTry};
 use crate::base::LOGS;
 use crate::governance::budget::Budget;
-use crate::governance::formats::AFTER_0_2_0;
-use crate::governance::keys::{Keys, TryId};
+use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
+use crate::governance::keys::Keys;
 use crate::ledger::Committed;
 use crate::ledger::command::{HoldCopy, Tally};
 
@@ -41,7 +41,7 @@ pub(super) const PARDONS: usize = GUESSES as usize - LOGS;
 ///
 /// Only [`Head::pardon`] makes one. It cannot be decoded but as part of a command.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Pardon(TryId, u8);
+pub struct Pardon(Guess, u8);
 
 /// Why a lane may not compare.
 #[derive(Debug, PartialEq)]
@@ -63,33 +63,38 @@ impl LaneHead {
         attempt: Committed<Attempt>,
         keys: &Keys,
     ) -> Ruling {
-        if self.held == Some(attempt.try_id) {
+        let pardoned = attempt.pardon == self.guess().map(|held| Pardon(held, self.log));
+        // A hold that was pardoned for its tag has no tally of its own to answer its retries.
+        if self.held == Some(attempt.try_id) && !(pardoned && self.tag.is_some()) {
             return Ruling::Held;
         }
-        let pardoned = attempt.pardon == self.held.map(|held| Pardon(held, self.log));
         if !pardoned || attempt.version < self.fence || budgets.is_spent(Budget::Allowance) {
             return Ruling::Declined;
         }
         // Any other password now costs a guess, so this tests none for free. A try that is counted is not compared again.
         let repeated = attempt.repeats(keys);
         if let Some(earlier) = repeated.filter(|it| it.is_counted) {
-            return Ruling::Retyped(earlier.place, earlier.id);
+            return Ruling::Retyped(Some(earlier.place), earlier.id);
         }
         if let Some(matched) = attempt.compare(keys) {
             return Ruling::Right(matched);
         }
         if let Some(earlier) = repeated {
-            self.held = Some(earlier.id);
-            return Ruling::Retyped(earlier.place, earlier.id);
+            self.hold(earlier.id.into());
+            return Ruling::Retyped(Some(earlier.place), earlier.id);
         }
-        self.held = Some(attempt.try_id);
+        let (guess, counted) = attempt.guess(keys);
+        if let Some(id) = counted {
+            return Ruling::Retyped(None, id);
+        }
+        self.hold(guess);
         Ruling::Held
     }
 
     /// Has this lane hold a try that another found wrong. Nothing is compared, and nothing charged.
-    pub(super) fn hold_copy(&mut self, copy: Committed<HoldCopy>) {
-        if self.held == copy.over {
-            self.held = Some(copy.id);
+    pub(super) fn hold_copy(&mut self, copy: Committed<HoldCopy>, [tag, over]: [Option<Tag>; 2]) {
+        if (self.held, self.tag) == (copy.over, over) {
+            self.hold(Guess { id: copy.id, tag });
         }
     }
 }
@@ -106,21 +111,27 @@ impl Head {
         if self.tallies.names(lane as u8) {
             return Err(NoPardon::Final);
         }
-        let Some(id) = view(lane).held else {
+        let Some(held) = view(lane).held else {
             return Ok(None);
         };
-        match self.tallies.position(id) {
+        match self.tallies.position(held) {
             None => Err(NoPardon::Untallied),
             Some(PARDONS..) if self.not_yet_shut(view).next().is_some() => {
                 Err(NoPardon::NotYetShut)
             }
-            Some(_) => Ok(Some(Pardon(id, lane as u8))),
+            Some(_) => Ok(Some(Pardon(held, lane as u8))),
         }
     }
 
     /// Every attempt passes here before it is proposed. It may then do as a forerunner just what a retry of that one could.
-    pub fn mark_forerunners(&self, attempt: &mut Attempt, lanes_format: u16) {
-        if lanes_format < AFTER_0_2_0 || attempt.forerunners.iter().any(|it| self.has_done(it.id)) {
+    ///
+    /// A tag goes from its lane to any other log, so `format` is the oldest in force in any.
+    pub fn mark_repeats(&self, attempt: &mut Attempt, format: u16) {
+        attempt.anchored.take_if(|_| format < AFTER_0_3_0);
+        if let Some(anchored) = &mut attempt.anchored {
+            anchored.counted = (self.tallies.guesses().filter(|it| it.tag.is_some())).collect();
+        }
+        if format < AFTER_0_2_0 || attempt.forerunners.iter().any(|it| self.has_done(it.id)) {
             attempt.forerunners = Box::default();
         }
         for earlier in &mut attempt.forerunners {
@@ -141,17 +152,17 @@ impl Head {
     pub fn not_yet_shut(
         &self,
         view: impl Fn(usize) -> LaneView,
-    ) -> impl Iterator<Item = (usize, TryId)> {
-        let numbered = self.tallies.iter().enumerate();
-        numbered.filter_map(move |(named_at, tally)| {
+    ) -> impl Iterator<Item = (usize, Guess)> {
+        let numbered = self.tallies.iter().zip(self.tallies.guesses()).enumerate();
+        numbered.filter_map(move |(named_at, (tally, guess))| {
             let (lane, stamp) = tally.shuts?;
             let LaneView { held, floor, .. } = view(lane.into());
-            let is_shut = match held.map(|id| self.tallies.position(id)) {
+            let is_shut = match held.map(|it| self.tallies.position(it)) {
                 Some(None) => false,
                 Some(Some(at)) if at >= named_at => true,
                 _ => stamp <= floor,
             };
-            (!is_shut || self.now < floor).then_some((lane.into(), tally.id))
+            (!is_shut || self.now < floor).then_some((lane.into(), guess))
         })
     }
 
@@ -164,15 +175,17 @@ impl Head {
     /// Puts a held try on the count, once, and then says how many came before it. The tenth erases the record.
     ///
     /// It counts even if its record has since been changed or erased: the next may have the same password.
-    pub(super) fn tally(&mut self, tally: &Committed<Tally>) -> Option<u8> {
+    pub(super) fn tally(&mut self, tally: &Committed<Tally>, tag: Option<Tag>) -> Option<u8> {
         let (left, WrongTry { id, lane }) = (self.guesses_left(), tally.wrong);
-        if left == 0 || self.tallies.has(id) {
+        if left == 0 || self.tallies.has(Guess { id, tag }) {
             return None;
         }
         let shuts = self.next_to_shut(tally.order).map(|lane| (lane, self.now));
         self.learn(Fact::Wrong(Tallied { id, lane, shuts }));
         if left == 1 {
             self.learn(Fact::Locked);
+        } else if let Some(tag) = tag {
+            self.learn(Fact::Tagged(tag));
         }
         Some(GUESSES - left)
     }

@@ -10,8 +10,9 @@ pub(crate) enum Ruling {
     Right(Matched),
     /// The try is wrong, and its lane holds it.
     Held,
-    /// It is wrong, and only a retry of the forerunner with this place and id. That one is counted, or now held.
-    Retyped(u8, TryId),
+    /// It is wrong, and only repeats the try with this id, which is counted or now held. That one had its tag, or else
+    /// is the forerunner with this place.
+    Retyped(Option<u8>, TryId),
     /// Nothing was compared: the attempt has no pardon for the try that the lane holds, the record is outdated,
     /// or the lane is crowded or has spent its allowance. Or a write names a round of the budgets that is over.
     Declined,

@@ -144,9 +144,9 @@ impl Answer {
         use wire::Answer as Sealed;
         Some(match *answer {
             Sealed::Key { guesses_left, .. } => Self::counted(Got::Key, guesses_left),
-            Sealed::Wrong { guesses_left } | Sealed::Retyped { guesses_left, .. } => {
-                Self::counted(Got::Wrong, guesses_left)
-            }
+            Sealed::Wrong { guesses_left }
+            | Sealed::Retyped { guesses_left, .. }
+            | Sealed::Repeated { guesses_left } => Self::counted(Got::Wrong, guesses_left),
             Sealed::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
             Sealed::Enrolled { guesses_left } => Self::counted(Got::Enrolled, guesses_left),
             Sealed::Exists => Got::Exists.into(),

@@ -38,6 +38,7 @@ struct Sample {
 /// Each seed founds a fleet and times 1,000 tries on it. Returns a table, and whether the password showed.
 ///
 /// With a `memo`, each try brings that of an earlier one with the right password. So only right tries repeat it.
+/// Without, each has an anchor.
 pub fn measure(seeds: Range<u64>, blinding: Blinding, memo: bool) -> (String, bool) {
     let fleets: Vec<_> = seeds
         .into_par_iter()
@@ -76,6 +77,8 @@ fn time_one_fleet(seed: u64, blinding: Blinding, memo: bool) -> Vec<Sample> {
         if memo {
             let earlier = Blinding::Honest.of(&phone.password(true, &mut dice), &mut dice);
             phone.keep_memo(&earlier, &mut dice);
+        } else {
+            phone.anchor = Some(dice.bytes());
         }
         // The calls are made in advance, so that the phone's own work leaves no trace in the caches.
         let classes = [(); TRIES_FOR_AN_ACCOUNT].map(|()| dice.chance(0.5));

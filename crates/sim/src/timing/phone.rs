@@ -39,6 +39,7 @@ pub struct Phone {
     box_share: Share,
     /// Each with the scalar that is stored beside it. They go with every try.
     memos: Vec<(Vec<u8>, [u8; 32])>,
+    pub anchor: Option<[u8; 32]>,
 }
 
 fn record(binding: &Binding, password: &[u8; 32]) -> NewRecord {
@@ -80,6 +81,7 @@ impl Phone {
                 ticket,
                 box_share: share,
                 memos: Vec::new(),
+                anchor: None,
             },
             other => panic!("{other:?}"),
         }
@@ -118,6 +120,9 @@ impl Phone {
             offset: typed.offset_from(stored),
         };
         let finish = match &self.memos[..] {
+            [] if let Some(it) = &self.anchor => {
+                Finish::AnchoredTry(message, typed.offset_from(it))
+            }
             [] => Finish::Try(message),
             memos => Finish::TryAfter(message, memos.iter().map(link).collect()),
         };

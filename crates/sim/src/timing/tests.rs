@@ -76,6 +76,36 @@ fn until_the_commit_nothing_shows_whether_a_try_repeats_the_typo_of_its_memo() {
 }
 
 #[test]
+fn until_the_commit_nothing_shows_whether_a_try_has_the_tag_of_a_tally() {
+    for (seed, typos) in (0..3).zip([1, 9, 6]) {
+        let [same, other, right] = [0, 1, 2].map(|choice| {
+            let dice = &mut Dice::new(seed);
+            let mut fleet = Fleet::found(dice);
+            let mut phone = Phone::enroll(&mut fleet, 0, dice);
+            phone.anchor = Some(dice.bytes());
+            let passwords = [false, false, true].map(|right| phone.password(right, dice));
+            fleet.call(&phone.send(
+                &Blinding::Honest.of(&passwords[0], dice),
+                Aim::Recover,
+                dice,
+            ));
+            for _ in 1..typos {
+                fleet.call(&phone.finish(false, Blinding::Honest, Aim::Recover, dice));
+            }
+            let aim = [Aim::Recover, Aim::Erase, phone.change()][seed as usize].clone();
+            let call = phone.send(&Blinding::Honest.of(&passwords[choice], dice), aim, dice);
+            let (waiting, _) = fleet.until_the_commit(&call, Stopwatch::default());
+            let before = (call.bytes.len(), fleet.seen.clone());
+            (before, fleet.commit(&call, waiting))
+        });
+        assert!(same.0 == other.0 && same.0 == right.0, "seed {seed}");
+        assert!(matches!(same.1, Answer::Repeated { .. }), "{:?}", same.1);
+        assert!(matches!(other.1, Answer::Wrong { .. }), "{:?}", other.1);
+        assert!(matches!(right.1, Answer::Key { .. } | Answer::Changed));
+    }
+}
+
+#[test]
 fn the_statistics_find_a_small_shift_under_drift_and_interruptions_and_nothing_in_the_control() {
     let mut dice = Dice::new(0);
     let [leak, control] = [(); 2].map(|()| Vec::from_iter((0..20_000).map(|_| dice.chance(0.5))));

@@ -21,7 +21,6 @@ enum Flaw {
     HomeIgnoresTags,
     CopyDropsTheTag,
     PardonNamesOnlyTheId,
-    AttemptLacksTheTags,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -143,7 +142,7 @@ impl Retyping {
     fn fate(&self, world: &World, view: View, guess: Guess) -> Fate {
         let mut seen = world.home[..view.seen].iter().map(|(it, _)| *it);
         let is_tallied = seen.clone().any(|it| guess.has_id_of(it));
-        let is_repeat = seen.any(|it| guess.has_tag_of(it)) && !self.has(Flaw::AttemptLacksTheTags);
+        let is_repeat = seen.any(|it| guess.has_tag_of(it));
         let is_pardoned = match (world.lanes[view.lane].held, view.after) {
             (Some(held), Some(after)) if self.has(Flaw::PardonNamesOnlyTheId) => {
                 held.has_id_of(after)
@@ -313,6 +312,7 @@ fn a_retyped_typo_is_charged_once_and_buys_nothing() {
     for scope in [
         Retyping::new(2, 3, 2),
         Retyping::new(2, 4, 1),
+        Retyping::new(2, 4, 2),
         Retyping::new(3, 3, 1),
     ] {
         let checker = scope.checker().threads(2).spawn_dfs().join();
@@ -329,7 +329,6 @@ fn each_rule_about_tags_is_needed() {
         (Flaw::HomeIgnoresTags, CHARGED_ONCE),
         (Flaw::CopyDropsTheTag, CHARGED_ONCE),
         (Flaw::PardonNamesOnlyTheId, WITHIN_THE_LIMIT),
-        (Flaw::AttemptLacksTheTags, WITHIN_THE_LIMIT),
     ] {
         let scope = Retyping {
             flaw: Some(flaw),

@@ -145,7 +145,7 @@ impl Account {
             self.other().memory_mut().start_afresh(Version::MAX);
         }
         if took_effect(&outcome) || matches!(outcome, Outcome::Key { .. }) {
-            self.other().clear_memos();
+            self.other().remove_anchor();
         }
         outcome
     }

@@ -504,10 +504,14 @@ impl Account {
         ask(side, (self.epoch, &tell), Question::Step(step.into())).await
     }
 
-    pub(in crate::driver) fn succeed(&mut self, old: Self, from: Predecessor) {
+    pub(in crate::driver) fn succeed(
+        &mut self,
+        (session, wires): (Session, Wires),
+        from: Predecessor,
+    ) {
         self.moving = Some(Box::new(Moving {
-            session: old.session,
-            wires: old.wires,
+            session,
+            wires,
             from,
             faces: Side::New,
             is_located: false,

@@ -26,7 +26,7 @@ impl State {
         let is_in_doubt = match self.asked.as_ref()? {
             Asked::Open { .. } => self.is_in_doubt(),
             Asked::Finish { .. } => (self.running.as_ref().and_then(Running::try_in_doubt))
-                .is_some_and(|it| it.unsettled > 1 || it.had_memos_at.is_some()),
+                .is_some_and(|it| it.unsettled > 1),
             Asked::Recall => false,
         };
         let answer = match answer {
@@ -66,6 +66,15 @@ impl State {
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
             (Asked::Finish { .. }, answer @ (Answer::Exchange { .. } | Answer::SameKey { .. })) => {
                 self.next_ticket(answer, turn)
+            }
+            (Asked::Finish { exchange }, Answer::Invalid(Objection::Malformed))
+                if let Some(attempt) = &mut self.running.as_mut()?.attempt
+                    && let Some(finish) = attempt.unanchored.take() =>
+            {
+                attempt.last_finish = Some(finish.clone());
+                let work = attempt.work();
+                (self.ticket.iter_mut()).for_each(|it| it.takes_no_anchor = true);
+                self.send_finish(finish, work, exchange, turn)
             }
             (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),
         }
@@ -251,7 +260,6 @@ impl State {
                     return Some(self.fail(Obstacle::FalseFleet));
                 };
                 self.memory.unrefunded.clear();
-                self.memos.iter_mut().for_each(|it| it.clear());
                 let version = self.ticket.as_ref()?.record?.version;
                 if running.operation.goal != Goal::ChangePassword {
                     // The app sees which key is in force, and that is all that such a bookmark could tell it.
@@ -269,16 +277,11 @@ impl State {
             (Deed::Try { .. }, Answer::Wrong { guesses_left }) => {
                 self.was_wrong(guesses_left, false)
             }
-            (Deed::Try { .. }, Answer::Retyped { memo, guesses_left }) => {
-                (self.memos.iter_mut()).for_each(|it| it.settle_inherited(memo));
-                self.was_wrong(guesses_left, false)
-            }
-            // Release 0.2.0 knows no memos.
-            (Deed::Try { .. }, Answer::Invalid(Objection::Malformed))
-                if let Some(memos) = self.memos.as_mut().filter(|it| it.are_sent()) =>
-            {
-                memos.send_no_more();
-                None
+            (Deed::Try { typed, .. }, Answer::Repeated { guesses_left }) => {
+                let share = typed.share();
+                let ending = self.was_wrong(guesses_left, false);
+                self.memory.was_a_repeat(share);
+                ending
             }
             (_, Answer::Changed) if let Some(write) = write => self.wrote(success(write)),
             // An enrollment hears this even once its record is gone.
@@ -382,6 +385,7 @@ impl State {
             ticket,
             record,
             since: turn.now,
+            takes_no_anchor: false,
         });
         None
     }

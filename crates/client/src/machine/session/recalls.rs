@@ -27,7 +27,7 @@ impl State {
             }
             Step::Recalling(Subject::Bookmark) => Some(self.memory.bookmark()?.sent.write.recall()),
             // This fleet has only its count.
-            Step::Recalling(Subject::Typo(typo)) if typo.is_inherited => Some(Purpose::Status),
+            Step::Recalling(Subject::Typo(typo)) if typo.has_no_tally => Some(Purpose::Status),
             Step::Recalling(Subject::Typo(typo)) => Some(Purpose::Recall(typo.share)),
             Step::Dating(.., unused) => Some(Purpose::RecallReset(unused)),
             Step::Tracing(_, write) => Some(write.recall()),
@@ -126,10 +126,9 @@ impl State {
                 if running.is_superseded
                     && (running.operation.goal == Goal::Recover || running.operation.resets()) =>
             {
-                let outcome = running.if_counted(&Outcome::NoAccount, present);
                 // If it may yet arrive, it stays in the bookmark.
                 running.attempt.take_if(|it| it.last >= present);
-                self.settle(outcome.unwrap_or(Outcome::NoAccount))
+                self.settle(Outcome::NoAccount)
             }
             (Fate::Unseen, _) if running.is_superseded && !is_dead => {
                 Some(self.fail(Obstacle::Overtaken))
@@ -162,8 +161,7 @@ impl State {
         let running = self.running.as_mut()?;
         let own = running.attempt.as_ref()?.write();
         let others = self.memory.bookmark().filter(|it| !it.is_only(own));
-        let may_be_counted = running.attempt.as_ref()?.had_memos_at.is_some();
-        if !may_be_counted && (!running.is_repeat || running.operation.goal == Goal::Recover) {
+        if !running.is_repeat || running.operation.goal == Goal::Recover {
             // It was never counted, so a second `x` is no second guess. The request goes on as if it began now.
             (running.attempt, running.is_repeat) = (None, false);
             if others.is_none() {

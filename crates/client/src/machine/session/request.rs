@@ -129,22 +129,6 @@ impl Running {
         self.attempt_in_doubt().filter(|it| it.share().is_some())
     }
 
-    /// Once its record is gone, a try that left with memos cannot be said to have cost nothing. Gives what is said
-    /// instead, which tells the app to make no repeat.
-    pub fn if_counted(&self, outcome: &Outcome, present: Version) -> Option<Outcome> {
-        let version = self.attempt.as_ref()?.had_memos_at?;
-        let reason = match *outcome {
-            Outcome::NoAccount => Obstacle::MaybeChanged,
-            _ if version >= present => return None,
-            Outcome::Refused { reason } if reason == Obstacle::OwnChange => reason,
-            Outcome::Refused { .. } | Outcome::Denied { .. } | Outcome::Invalid { .. } => {
-                Obstacle::MaybeChanged
-            }
-            _ => return None,
-        };
-        Some(Outcome::Unknown { reason })
-    }
-
     pub fn deadline(&self) -> Option<Duration> {
         match self.clock {
             Clock::Running { deadline } => Some(deadline),
@@ -329,14 +313,6 @@ impl State {
     /// Ends the request with an outcome that leaves its attempt in no doubt.
     pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
         let running = self.running.as_mut()?;
-        let outcome = match running.if_counted(&outcome, self.highest_version) {
-            // A write stays in doubt, and so is never made anew with a password that may be wrong by now.
-            Some(it) if running.operation.goal != Goal::Recover => return Some(Ending::With(it)),
-            other => other.unwrap_or(outcome),
-        };
-        if let Some(share) = running.attempt.as_ref().and_then(Attempt::share) {
-            self.memos.iter_mut().for_each(|it| it.settle(share));
-        }
         // A right password that only recovers leaves nothing to learn, and must not linger.
         if let Some(attempt) = running.attempt.take()
             && !matches!(outcome, Outcome::Key { .. })
@@ -349,7 +325,7 @@ impl State {
 
     /// The same, if no earlier write matters any more.
     pub(super) fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
-        self.clear_memos();
+        self.remove_anchor();
         self.had_made(Version::MAX, outcome)
     }
 
@@ -362,7 +338,6 @@ impl State {
 
     /// Forgets the request in progress and its passwords, but for an attempt in doubt.
     pub(super) fn abandon(&mut self) {
-        self.memos.iter_mut().for_each(|it| it.release());
         if let Some(running) = self.running.take()
             && let Some(attempt) = running.attempt.filter(|it| it.unsettled > 0)
         {

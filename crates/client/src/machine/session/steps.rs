@@ -6,7 +6,6 @@ use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_edge::pass::MAX_PASS_S;
 use hushvault_protocol::MAX_VERSION;
-use hushvault_protocol::token::claimed_scope;
 use hushvault_protocol::wire::{Finish, Objection, Open, Purpose};
 
 use super::request::{Clock, Ending};
@@ -204,28 +203,17 @@ impl State {
             self.ticket = None;
             return Some(self.fail(Obstacle::FalseFleet));
         };
-        let finish = match (&mut self.memos, &attempt.deed) {
-            // The second half of a change of password has just shown that to be right. A try outside its scope
-            // must be sent only once, or its denial would leave a doubt.
-            (
-                Some(memos),
-                Deed::Try {
-                    typed,
-                    only_from: None,
-                    ..
-                },
-            ) if claimed_scope(&self.credentials.token).is_ok_and(|it| it.may_finish(&finish)) => {
-                if held
-                    .record
-                    .is_some_and(|it| attempt.last < it.version && it.version <= attempt.first)
-                {
-                    memos.note(typed, &held.ticket, self.date, turn);
-                }
-                memos.attach(typed, finish)
+        let mut sealed = held.ticket.seal(&finish, turn.bytes());
+        let unanchored = match (finish, &attempt.deed, &mut self.anchor) {
+            (Finish::Try(it), Deed::Try { typed, .. }, Some(anchor)) if !held.takes_no_anchor => {
+                let anchored = Finish::AnchoredTry(it, typed.offset_from(&anchor.get()));
+                Some(std::mem::replace(
+                    &mut sealed,
+                    held.ticket.seal(&anchored, turn.bytes()),
+                ))
             }
-            _ => finish,
+            _ => None,
         };
-        let sealed = held.ticket.seal(&finish, turn.bytes());
         let last = held.record.map_or(0, |record| record.version);
         let first = attempt.first.min(last);
         let sent = attempt.write().map(|write| Sent {
@@ -244,14 +232,8 @@ impl State {
         running.retries.finishes = running.retries.finishes.saturating_add(1);
         attempt.unsettled = attempt.unsettled.saturating_add(1);
         (attempt.first, attempt.last, attempt.last_finish) = (first, last, Some(sealed.clone()));
-        if let Finish::TryAfter(..) = finish {
-            attempt.had_memos_at.get_or_insert(last);
-        }
-        let work = if attempt.writes() {
-            Work::AtHome
-        } else {
-            Work::InALane
-        };
+        attempt.unanchored = unanchored;
+        let work = attempt.work();
         self.send_finish(sealed, work, exchange, turn)
     }
 

@@ -197,7 +197,7 @@ impl Lane {
     fn propose(&mut self, cx: &Context, log: &mut Replica) {
         while let Some((_, forget)) = self.earned.pop_front_if(|(due, _)| *due <= cx.now) {
             if forget.through > log.ledger.standing.forgotten.through {
-                (log.proposer).commit(cx, None, Command::Forget(forget.into()));
+                (log.proposer).commit(cx, None, Command::forget(forget));
             }
         }
     }
@@ -225,8 +225,8 @@ fn finish(cx: &Context, logs: &mut Logs, lane: usize, head: &Head) -> bool {
     if head.in_force() == Err(NoRecord::Locked) {
         return fence_a_lockout(cx, logs, head).is_none() && is_finished;
     }
-    if let Some(id) = views[lane].held {
-        if tally(cx, logs, lane, head, id) {
+    if let Some(held) = views[lane].held {
+        if tally(cx, logs, lane, head, held) {
             is_finished = false;
         } else if head.not_yet_shut(|lane| views[lane]).next().is_some() {
             shut(cx, logs, head);

@@ -205,7 +205,7 @@ impl CatchingUp {
             // Somebody may have been told of such a try's tally, which this box has yet to see.
             let head = logs[home].ledger.head_from(&request.stored)?;
             let is_ahead = |lane: &LaneView| {
-                lane.held.is_some_and(|id| !head.tallies.has(id))
+                lane.held.is_some_and(|it| head.tallies.lacks(it))
                     || lane.floor > logs[home].ledger.stamp()
             };
             let Position { term, index } = through(home);

@@ -20,6 +20,7 @@ use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Rewri
 use crate::ledger::head::Head;
 use crate::ledger::lanes::LaneView;
 use crate::ledger::rule::{NoPardon, Pardon};
+use crate::ledger::tallies::Guess;
 
 /// Sends an attempt to the quickest lane that may compare it, and returns the log to wait for.
 ///
@@ -35,11 +36,10 @@ pub(crate) fn place(
     successor: Option<&Successor>,
     command: fn(Attempt) -> Command,
 ) -> usize {
-    let (account, home) = (attempt.account, attempt.account.home());
+    let home = attempt.account.home();
     if is_judged(logs, head, attempt) {
-        let holds = |lane: &Replica| lane.ledger.lane_view(account).held == Some(attempt.try_id);
-        if let Some(lane) = logs.iter().position(holds) {
-            tally(cx, logs, lane, head, attempt.try_id);
+        if let Some((lane, held)) = untallied_hold(logs, head, attempt.try_id) {
+            tally(cx, logs, lane, head, held);
         }
         logs[home].proposer.barrier(Some(request_id));
         return home;
@@ -57,7 +57,7 @@ pub(crate) fn place(
             let (from, mut attempt) = (attempt.version, attempt.clone());
             attempt.version = head.version_in_lanes(&attempt);
             attempt.pardon = pardon;
-            head.mark_forerunners(&mut attempt, logs[lane].ledger.in_force().format);
+            head.mark_repeats(&mut attempt, oldest_format(logs));
             let is_distant = logs[lane].consensus.reach(cx) >= Reach::LedElsewhere;
             let proposer = &mut logs[lane].proposer;
             proposer.totals.attempts += 1;
@@ -208,7 +208,7 @@ pub(crate) fn settle(
                 .into_iter()
                 .chain([lane])
                 .max_by_key(|&log| logs[log].consensus.reach(cx));
-        } else if held.is_some_and(|id| tally(cx, logs, lane, head, id)) {
+        } else if held.is_some_and(|it| tally(cx, logs, lane, head, it)) {
             awaited.get_or_insert(home);
         }
     }
@@ -241,8 +241,20 @@ pub(crate) fn report_fence(cx: &Context, logs: &mut Logs, head: &Head) {
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
 pub(crate) fn is_judged(logs: &Logs, head: &Head, attempt: &Attempt) -> bool {
     let version = head.version_in_lanes(attempt);
-    let has_judged = |lane: &LaneView| lane.held == Some(attempt.try_id) || lane.fence > version;
-    head.review_until_settled(attempt).is_err() || views(logs, head.account).iter().any(has_judged)
+    head.review_until_settled(attempt).is_err()
+        || untallied_hold(logs, head, attempt.try_id).is_some()
+        || (views(logs, head.account).iter()).any(|lane| lane.fence > version)
+}
+
+/// A lane that holds this try. If another try with its tag was tallied first, it must be judged again to hear of that.
+pub(super) fn untallied_hold(logs: &Logs, head: &Head, id: TryId) -> Option<(usize, Guess)> {
+    let holds = views(logs, head.account).into_iter().enumerate();
+    let mut holds = holds.filter_map(|(lane, view)| Some((lane, view.held?)));
+    holds.find(|(_, held)| held.id == id && head.tallies.lacks(*held))
+}
+
+pub(super) fn oldest_format(logs: &Logs) -> u16 {
+    (logs.iter().map(|log| log.ledger.in_force().format)).fold(u16::MAX, u16::min)
 }
 
 pub(super) fn views(logs: &Logs, account: AccountHash) -> [LaneView; LOGS] {

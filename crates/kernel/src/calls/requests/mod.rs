@@ -91,8 +91,8 @@ pub struct Request {
     has_asked: bool,
     /// It is a barrier, and home stood here when it passed.
     passed_at: Option<u64>,
-    /// It is a try, and had the password of the memo in this place.
-    retyped: Option<u8>,
+    /// It is a try that only repeats another: that of the memo in this place, or else one with its tag.
+    retyped: Option<Option<u8>>,
 }
 
 impl Request {
@@ -549,10 +549,13 @@ impl Requests {
                 moving::gone(&scene.head).into()
             }
             Next::Decide(Decision::Answer(wire::Answer::Wrong { .. }))
-                if let Some(memo) = request.retyped =>
+                if let Some(place) = request.retyped =>
             {
                 let guesses_left = scene.head.guesses_left();
-                wire::Answer::Retyped { memo, guesses_left }.into()
+                Next::from(match place {
+                    Some(memo) => wire::Answer::Retyped { memo, guesses_left },
+                    None => wire::Answer::Repeated { guesses_left },
+                })
             }
             _ => next,
         };

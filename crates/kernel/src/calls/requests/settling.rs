@@ -7,7 +7,7 @@
 use hushvault_protocol::Version;
 use hushvault_protocol::wire::Answer;
 
-use super::lanes::{pardon, settle};
+use super::lanes::{oldest_format, pardon, settle};
 use super::{Next, Operation, Scene, Trying};
 use crate::consensus::replica::Logs;
 use crate::ledger::command::{Command, Rewrite};
@@ -19,7 +19,7 @@ fn is_bound_to_settle(logs: &Logs, head: &Head, version: Version) -> bool {
     logs.iter().all(|lane| {
         let view = lane.ledger.lane_view(head.account);
         view.fence >= version
-            && view.held.is_none_or(|id| head.tallies.has(id))
+            && view.held.is_none_or(|it| head.tallies.has(it))
             // The lane may have pardoned or forgotten a hold, for a tally that this box has yet to see.
             && lane.ledger.horizon()[home] <= logs[home].ledger.tip().through
     })
@@ -61,7 +61,7 @@ impl Scene<'_> {
             && is_bound_to_settle(self.logs, head, from);
         let mut attempt = is_due.then(|| write.attempt.clone())?;
         attempt.pardon = pardon(self.logs, self.account.home(), &self.head).ok()?;
-        head.mark_forerunners(&mut attempt, self.home().in_force().format);
+        head.mark_repeats(&mut attempt, oldest_format(self.logs));
         let rewrite = Rewrite {
             attempt,
             from,

@@ -8,6 +8,7 @@ mod moves;
 mod orphans;
 mod races;
 mod reads;
+mod retyping;
 mod rewriting;
 mod rollback;
 mod turns;

@@ -1,5 +1,6 @@
 //! A fleet of one box is rolled back, and its host keeps what it had from the abandoned history.
 
+mod anchors;
 mod budgets;
 mod erasure;
 mod formats;

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 
 use self::commit_times::CommitTimes;
 use crate::base::tuning::{
@@ -98,10 +99,8 @@ impl Proposer {
     }
 
     fn gather(&mut self, cx: &Context, request_id: Option<RequestId>, command: Command) {
-        let bytes = match &command {
-            Command::Forget(forget) => encode(forget).len() + 1,
-            _ => COMMAND_BYTES,
-        };
+        let bytes = postcard::serialize_with_flavor(&command, Size::default());
+        let bytes = bytes.map_or(MAX_BATCH_BYTES, |it| COMMAND_BYTES.max(it));
         if self.bytes + bytes + self.heads.bytes() + HEAD_BYTES > MAX_BATCH_BYTES {
             self.close_now(cx);
         }

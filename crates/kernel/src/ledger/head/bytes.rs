@@ -1,10 +1,12 @@
-//! A head as rows, commands and tickets hold it. With three wrong tries and no change it takes 27 bytes, and fits a ticket.
+//! A head as rows, commands and tickets hold it. With three wrong tries, no tag and no change it takes 27 bytes, and
+//! fits a ticket. It must never pass 255.
 //!
 //! | bytes | |
 //! |---|---|
 //! | 1 | how many tallies, and flags |
 //! | 8 for each tally | its try's id |
-//! | half a byte for each | the lane that reported it |
+//! | half a byte for each | the lane that reported it, and whether it has a tag |
+//! | 6 for each with a tag | that tag |
 //! | about 6 for each after the fifth | the lane that it names, and its stamp |
 //! | about 16, after any change | the [`Past`], and the record's version |
 //! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
@@ -15,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tinyvec::TinyVec;
 
-use super::{AccountHash, Head, Past, Stamp, Tallied, TryId};
+use super::{AccountHash, Head, Past, Stamp, Tag, Tallied, TryId};
 use crate::ledger::rule::PARDONS;
 use crate::store::segments::{Heads, Record};
 
@@ -24,6 +26,8 @@ const HAS_RECORD: u8 = 0x10;
 const HAS_PAST: u8 = 0x20;
 const IS_CLOSED: u8 = 0x40;
 const IN_TRANSIT: u8 = 0x80;
+const LANE: u8 = 0x07;
+const HAS_TAG: u8 = 0x08;
 
 type Bytes = TinyVec<[u8; 128]>;
 
@@ -38,8 +42,13 @@ impl Head {
                 + u8::from(self.transit.is_some()) * IN_TRANSIT,
         );
         (tallies.iter()).for_each(|it| bytes.extend_from_slice(&it.id.0));
-        let nibbles = |pair: &[Tallied]| pair.iter().rfold(0, |byte, it| byte << 4 | it.lane);
-        bytes.extend(tallies.chunks(2).map(nibbles));
+        let tags = &self.tallies.1;
+        let nibbles = |(pair, tags): (&[Tallied], &[Option<Tag>])| {
+            let nibble = |at: usize| pair[at].lane + u8::from(tags[at].is_some()) * HAS_TAG;
+            (0..pair.len()).rfold(0, |byte, at| byte << 4 | nibble(at))
+        };
+        bytes.extend(tallies.chunks(2).zip(tags.chunks(2)).map(nibbles));
+        bytes = tags.iter().flatten().fold(bytes, put);
         for late in tallies.iter().skip(PARDONS) {
             bytes = put(bytes, &late.shuts);
         }
@@ -62,10 +71,14 @@ impl Head {
         let count = usize::from(Some(flags & TALLIES).filter(|count| *count <= GUESSES)?);
         let ids = bytes.split_off(..8 * count)?.as_chunks().0;
         let lanes = bytes.split_off(..count.div_ceil(2))?;
+        let nibble = |at: usize| lanes[at / 2] >> (at % 2 * 4);
+        for at in (0..count).filter(|at| nibble(*at) & HAS_TAG != 0) {
+            head.tallies.1[at] = Some(take(&mut bytes)?);
+        }
         for (at, id) in ids.iter().enumerate() {
             head.tallies.0.push(Tallied {
                 id: TryId(*id),
-                lane: lanes[at / 2] >> (at % 2 * 4) & 0x0f,
+                lane: nibble(at) & LANE,
                 shuts: if at < PARDONS {
                     None
                 } else {
@@ -108,8 +121,11 @@ impl Heads for HeadRules {
         let (Some(older), Some(newer)) = (parse(older), parse(newer)) else {
             return false;
         };
+        let count = older.tallies.0.len();
+        let keeps_the_tags = newer.tallies.1[..count] == older.tallies.1[..count];
         newer.is_closed
             || !older.is_closed
+                && (keeps_the_tags || newer.guesses_left() == 0)
                 && newer.tallies.0.starts_with(&older.tallies.0)
                 && newer.latest_version() >= older.latest_version()
     }

@@ -13,6 +13,7 @@ use super::Pardon;
 use crate::base::NeedsWitness;
 use crate::governance::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
+use crate::ledger::tallies::{Guess, Tag};
 
 secret_bytes! {
     /// The first half of a proof. One attempt can match it by chance once in 2^128.
@@ -29,13 +30,23 @@ pub struct Attempt {
     pub pardon: Option<Pardon>,
     proofs: Box<Pair>,
     pub(crate) forerunners: Box<[Forerunner]>,
+    pub(super) anchored: Option<Box<Anchored>>,
+}
+
+/// From format 7 on, what an attempt needs to be known for a typo that is counted already.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Anchored {
+    /// It takes this file's key to make the tag from it.
+    typing: ShortProof,
+    /// Every tally with a tag that the proposer had seen.
+    pub counted: Box<[Guess]>,
 }
 
 /// The expected one, encrypted, and the presented one.
 #[derive(Clone, Serialize, Deserialize)]
 struct Pair(ShortProof, ShortProof);
 
-/// An earlier try whose phone heard no answer. If it had the same password, the attempt is only a retry of it.
+/// An earlier try whose memo came with this one. If it had the same password, the attempt is only a retry of it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Forerunner {
     /// Its memo's, in the call.
@@ -46,17 +57,25 @@ pub(crate) struct Forerunner {
     passwords: Pair,
 }
 
-/// An attempt's pardon, whose bytes are those of an `Option` unless there are forerunners. Those need format 6.
+/// An attempt's pardon, whose bytes are those of an `Option` unless there are forerunners or tags.
 #[derive(Serialize, Deserialize)]
 enum Preamble {
     None,
     Some((TryId, u8)),
     After(Option<(TryId, u8)>, Box<[Forerunner]>),
+    Tagged(
+        Option<(Guess, u8)>,
+        Box<[Forerunner]>,
+        Option<Box<Anchored>>,
+    ),
+}
+
+fn shorten(proof: &Proof) -> [u8; 16] {
+    std::array::from_fn(|at| proof.expose()[at])
 }
 
 impl Pair {
     fn new(keys: &Keys, expected: &Proof, presented: &Proof) -> Self {
-        let shorten = |proof: &Proof| std::array::from_fn(|at| proof.expose()[at]);
         let expected = ShortProof(keys.encrypt_proof(shorten(expected), Here(())));
         Self(expected, ShortProof(shorten(presented)))
     }
@@ -84,7 +103,7 @@ impl NeedsWitness for Keys {
 }
 
 impl Committed<Attempt> {
-    /// This and the next are the only places where a box learns anything about a typed password.
+    /// This and the next two are the only places where a box learns anything about a typed password.
     pub(super) fn compare(&self, keys: &Keys) -> Option<Matched> {
         self.agrees(&self.proofs, keys).then_some(Matched(()))
     }
@@ -93,6 +112,17 @@ impl Committed<Attempt> {
     pub(super) fn repeats(&self, keys: &Keys) -> Option<&Forerunner> {
         let same = (self.forerunners.iter()).filter(|it| self.agrees(&it.passwords, keys));
         same.min_by_key(|it| !it.is_counted)
+    }
+
+    /// The try with its tag, and the id of the tally that has that tag already.
+    pub(super) fn guess(&self, keys: &Keys) -> (Guess, Option<TryId>) {
+        let (id, Some(anchored)) = (self.try_id, &self.anchored) else {
+            return (self.try_id.into(), None);
+        };
+        let block = keys.encrypt_proof(*anchored.typing.expose(), Here(()));
+        let tag = Some(Tag(std::array::from_fn(|at| block[at])));
+        let counted = anchored.counted.iter().find(|it| it.tag == tag);
+        (Guess { id, tag }, counted.map(|it| it.id))
     }
 
     fn agrees(&self, Pair(expected, presented): &Pair, keys: &Keys) -> bool {
@@ -115,15 +145,28 @@ impl Attempt {
             pardon: None,
             proofs: Pair::new(keys, expected, presented).into(),
             forerunners: Box::default(),
+            anchored: None,
         }
+    }
+
+    pub(crate) fn anchor(&mut self, typing: Option<Proof>) {
+        self.anchored = typing.map(|it| {
+            let (typing, counted) = (ShortProof(shorten(&it)), Box::default());
+            Anchored { typing, counted }.into()
+        });
     }
 
     /// This and the next are for `Command` alone.
     pub(in crate::ledger) fn encode<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let pardon = self.pardon.map(|Pardon(held, lane)| (held, lane));
-        let pardon = match self.forerunners.is_empty() {
-            true => pardon.map_or(Preamble::None, Preamble::Some),
-            false => Preamble::After(pardon, self.forerunners.clone()),
+        let untagged = pardon.map(|(held, lane)| (held.id, lane));
+        let forerunners = self.forerunners.clone();
+        let pardon = if self.anchored.is_some() || pardon.is_some_and(|it| it.0.tag.is_some()) {
+            Preamble::Tagged(pardon, forerunners, self.anchored.clone())
+        } else if forerunners.is_empty() {
+            untagged.map_or(Preamble::None, Preamble::Some)
+        } else {
+            Preamble::After(untagged, forerunners)
         };
         (
             self.account,
@@ -137,10 +180,12 @@ impl Attempt {
 
     pub(in crate::ledger) fn decode<'a, D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
         let (account, version, try_id, pardon, proofs) = Deserialize::deserialize(from)?;
-        let (pardon, forerunners) = match pardon {
-            Preamble::None => (None, Box::default()),
-            Preamble::Some(pardon) => (Some(pardon), Box::default()),
-            Preamble::After(pardon, forerunners) => (pardon, forerunners),
+        let untagged = |(id, lane): (TryId, u8)| (id.into(), lane);
+        let (pardon, forerunners, anchored) = match pardon {
+            Preamble::None => Default::default(),
+            Preamble::Some(pardon) => (Some(untagged(pardon)), Box::default(), None),
+            Preamble::After(pardon, forerunners) => (pardon.map(untagged), forerunners, None),
+            Preamble::Tagged(pardon, forerunners, anchored) => (pardon, forerunners, anchored),
         };
         Ok(Self {
             account,
@@ -149,6 +194,7 @@ impl Attempt {
             pardon: Option::map(pardon, |(held, lane)| Pardon(held, lane)),
             proofs,
             forerunners,
+            anchored,
         })
     }
 }

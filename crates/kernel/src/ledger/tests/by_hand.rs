@@ -98,7 +98,7 @@ impl Ledger {
     }
 
     pub(crate) fn held(&self, account: AccountHash) -> Option<TryId> {
-        self.lane_view(account).held
+        self.lane_view(account).held.map(|it| it.id)
     }
 
     pub(crate) fn fence(&self, account: AccountHash) -> Version {

@@ -8,8 +8,10 @@ use crate::base::tuning::HEAD_BYTES;
 use crate::fixtures::MemoryDisk;
 use crate::ledger::head::{Head, HeadRules};
 use crate::ledger::last_tallies::{GENERATION, LastTallies, TallyPositions};
+use crate::ledger::moves::{Parking, Transit};
 use crate::ledger::rulings::Known;
 use crate::ledger::stamps::{CarriedHeads, Stamp};
+use crate::ledger::tallies::Tag;
 use crate::store::segments::Heads;
 
 impl Ledgers {
@@ -38,14 +40,26 @@ impl Ledgers {
     }
 
     /// Each head of an account that is changed three times, and then locked and closed.
-    fn whole_life() -> Vec<Head> {
+    fn whole_life(has_tags: bool) -> Vec<Head> {
         let (mut ledgers, mut heads) = (Self::new(), Vec::new());
         for number in 0..10 {
             heads.push(ledgers.head());
             if (6..9).contains(&number) {
                 assert!(ledgers.change(number as u16 - 5));
             }
-            ledgers.tally_shutting(number as usize % LOGS, number, [0, 1, 2, 3, 4]);
+            let tally = Tally {
+                account: ledgers.account,
+                wrong: WrongTry {
+                    id: id(number),
+                    lane: number as u8 % LOGS as u8,
+                },
+                held: Position::GENESIS,
+                order: [0, 1, 2, 3, 4],
+            };
+            ledgers.commit_at_home(match has_tags {
+                true => Command::TaggedTally(tally, Tag([number as u8; _])),
+                false => Command::Tally(tally),
+            });
         }
         heads.push(ledgers.head());
         ledgers.commit_at_home(Command::Close(ledgers.head().closure().unwrap()));
@@ -56,7 +70,7 @@ impl Ledgers {
 
 #[test]
 fn a_head_comes_back_from_its_bytes_and_from_no_part_of_them() {
-    let heads = Ledgers::whole_life();
+    let heads = [false, true].map(Ledgers::whole_life).concat();
     let lengths = Vec::from_iter(heads.iter().map(|head| head.to_bytes().len()));
     assert_eq!(lengths[..6], [1, 10, 18, 27, 35, 44]);
     for head in heads {
@@ -69,31 +83,54 @@ fn a_head_comes_back_from_its_bytes_and_from_no_part_of_them() {
     }
 }
 
+/// A longer row would stop every box. No log reaches index 2^49, which takes 17,000 years at a thousand entries a second.
 #[test]
-fn the_largest_head_is_no_larger_than_the_tuning_assumes() {
-    let mut head = Ledgers::whole_life().swap_remove(10);
-    for tally in head.tallies.0.iter_mut().skip(5) {
-        tally.shuts = Some((4, Stamp::from(Position::UNKNOWN)));
+fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
+    for (count, index) in [(9, (1 << 49) - 1), (10, u64::MAX)] {
+        let mut head = Ledgers::whole_life(true).swap_remove(count);
+        assert_eq!(head.tallies.1.iter().flatten().count(), count % 10);
+        for tally in head.tallies.0.iter_mut().skip(5) {
+            let era = u32::MAX;
+            tally.shuts = Some((4, Stamp { era, index }));
+        }
+        let past = head.past.as_mut().unwrap();
+        let (by, from) = (id(0), u16::MAX);
+        (past.version, past.fenced, head.record) = (from, from, Some(from));
+        past.unsettled = Some(crate::ledger::versions::Maker::Change { by, from });
+        head.untold.0 = u8::MAX;
+        head.transit = Some(Transit::Parked(Parking {
+            voucher: postcard::from_bytes(&[0; 64]).unwrap(),
+            version: from,
+        }));
+        head.older_write = Some(by);
+        let (bytes, mut heads) = (head.to_bytes(), CarriedHeads::default());
+        assert!(bytes.len() <= u8::MAX.into(), "{}", bytes.len());
+        heads.push(&head);
+        assert!(heads.bytes() <= HEAD_BYTES, "{}", heads.bytes());
     }
-    let past = head.past.as_mut().unwrap();
-    let (by, from) = (id(0), u16::MAX);
-    (past.version, past.fenced, head.record) = (from, from, Some(from));
-    past.unsettled = Some(crate::ledger::versions::Maker::Change { by, from });
-    head.older_write = Some(by);
-    let mut heads = CarriedHeads::default();
-    heads.push(&head);
-    assert!(heads.bytes() <= HEAD_BYTES, "{}", heads.bytes());
+}
+
+#[test]
+fn a_merge_lets_no_tag_change_while_the_account_has_a_guess() {
+    let older = Ledgers::whole_life(true).swap_remove(3);
+    for tag in [None, Some(Tag([9; _]))] {
+        let mut newer = older.clone();
+        newer.tallies.1[1] = tag;
+        assert!(!HeadRules.can_follow(&older.to_bytes(), &newer.to_bytes()));
+    }
 }
 
 #[test]
 fn a_merge_lets_a_head_follow_only_those_that_came_before_it() {
-    let heads = Vec::from_iter(Ledgers::whole_life().iter().map(Head::to_bytes));
-    for (at, older) in heads.iter().enumerate() {
-        for (later, newer) in heads.iter().enumerate() {
-            assert_eq!(HeadRules.can_follow(older, newer), at <= later);
+    for life in [false, true].map(Ledgers::whole_life) {
+        let heads = Vec::from_iter(life.iter().map(Head::to_bytes));
+        for (at, older) in heads.iter().enumerate() {
+            for (later, newer) in heads.iter().enumerate() {
+                assert_eq!(HeadRules.can_follow(older, newer), at <= later);
+            }
+            assert_eq!(HeadRules.is_closed(older), at + 1 == heads.len());
+            assert!(!HeadRules.can_follow(older, &[0xff]));
         }
-        assert_eq!(HeadRules.is_closed(older), at + 1 == heads.len());
-        assert!(!HeadRules.can_follow(older, &[0xff]));
     }
 }
 

@@ -202,6 +202,6 @@ fn make_up_for(cx: &Context, logs: &mut Logs, lane: usize, head: &Head, owed: &[
         return (logs[account.home()].proposer).commit_with(cx, None, (skip, head));
     }
     for id in owed.iter().flatten() {
-        tally(cx, logs, lane, head, *id);
+        tally(cx, logs, lane, head, (*id).into());
     }
 }

@@ -1,9 +1,11 @@
 //! The same box meets a phone that has restarted with a try in doubt, and a thief who has that phone's memo.
 
+use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::wire::Link;
 
 use super::*;
 use crate::governance::budget::Budget;
+use crate::governance::keys::AccountHash;
 
 const STORED: [u8; 32] = [3; _];
 const TYPO: u8 = 2;
@@ -33,7 +35,7 @@ impl OneBox {
         (call, memo.bytes)
     }
 
-    fn says(&mut self, call: &SealedCall) -> String {
+    pub(super) fn says(&mut self, call: &SealedCall) -> String {
         format!("{:?}", self.call(call).unwrap())
     }
 
@@ -42,7 +44,7 @@ impl OneBox {
         self.says(&call)
     }
 
-    fn reset_to(&mut self, password: u8) {
+    pub(super) fn reset_to(&mut self, password: u8) {
         let ticket = self.exchange().ticket;
         let reset = self.scene.resetting(&ticket, self.scene.record(password));
         assert_eq!(self.says(&reset), "Changed");
@@ -154,4 +156,39 @@ fn a_tenth_guess_that_fits_a_memo_hears_that_it_was_wrong_however_often_it_is_se
         assert!(answer.ends_with("guesses_left: 0 }"), "{answer}");
     }
     assert_eq!(one.says(&first), "Locked");
+}
+
+/// See `journal/bugs/memos-trust-too-much.md`.
+#[test]
+fn a_memo_for_a_record_that_a_rollback_has_undone_does_not_have_the_right_password_called_wrong() {
+    let mut undone = OneBox::enrolled();
+    let (_, memo) = undone.noted(TYPO, &[]);
+    let (guess, opened) = (typed(TYPO), undone.exchange());
+    let counted = Finish::Memo(guess.share(), guess.offset_from(&STORED));
+    let counted = opened.ticket.seal(&counted, rand::random()).bytes;
+
+    // The same version has that password now. The try is counted all the same, as when a lane has kept its hold.
+    let mut one = OneBox::opened_in(2);
+    one.enroll(TYPO);
+    let opened = one.exchange();
+    let mut spoilt = one.scene.message(&opened, &guess);
+    spoilt.proof = Proof::new([0; _]);
+    let spoilt = opened.ticket.seal(&Finish::Try(spoilt), rand::random());
+    assert_eq!(one.says(&spoilt), "Wrong { guesses_left: 9 }");
+    assert!(one.tries(TYPO, &[&memo, &counted]).starts_with("Key"));
+}
+
+#[test]
+fn no_caller_can_tell_which_bytes_a_lane_compares_for_his_memo() {
+    let (account, typing) = (AccountHash::unused(0), Proof::new([1; _]));
+    let of_fleet = |seed| {
+        let membership = Membership {
+            seed: Seed::new([seed; _]),
+            charter: context(1).situation.charter,
+            tenure: Default::default(),
+            signatures: Vec::new(),
+        };
+        *Keys::new(&membership).typing(account, 1, &typing).expose()
+    };
+    assert_ne!(of_fleet(1)[..16], of_fleet(2)[..16]);
 }
