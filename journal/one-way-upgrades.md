@@ -41,6 +41,6 @@ The leader of log 0 proposes `LeftFormat5` once it has a link to every seat, and
 
 ## The conversion, and the ceiling
 
-All conversion is in `migrate/`. The first try made `ledger/released` a plain child of that folder, and gave 33 errors of privacy: `put_head`, `follow` and `Head::learn` would have been open to the whole kernel. So the files moved, and `ledger` still declares them with `#[path]`. The layers test forbids any other mention.
+All conversion is in `migrate/`, but for what the running logs need: the commands of `ledger/takeover.rs`, and the repair of missing records. The first try made `ledger/released` a plain child of that folder, and gave 33 errors of privacy: `put_head`, `follow` and `Head::learn` would have been open to the whole kernel. So the files moved, and `ledger` still declares them with `#[path]`. The layers test forbids any other mention.
 
 The same test holds the rest of the kernel to 21,000 lines. The whole had 22,196 in release 0.3.0. A higher ceiling needs its reason here.

@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 pub use crate::ledger::facts::Account;
 use crate::ledger::facts::Past;
 use crate::ledger::record::Record;
-use crate::ledger::saving::origin::Origin;
+use crate::migrate::origin::Origin;
 use crate::store::segments::{self, Key, Name, Partition, Row, Writer};
 
 /// The entry that all accounts seem to have come in.

@@ -26,7 +26,7 @@ use crate::governance::keys::Keys;
 use crate::governance::order::SignedOrder;
 use crate::ledger::Ledger;
 use crate::ledger::facts::most_recalls;
-pub use crate::ledger::saving::origin::Origin;
+pub use crate::migrate::origin::Origin;
 
 /// The same value, as the other crate's type.
 pub fn twin<T: DeserializeOwned>(value: &impl Serialize) -> T {

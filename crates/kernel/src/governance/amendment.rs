@@ -260,7 +260,7 @@ impl InForce {
             .filter(|tenure| self.counts(*tenure))
     }
 
-    /// For a new amendment. The upper half dates it, in a field that release 0.2.0 signs and passes over.
+    /// For a new amendment. The upper half dates it.
     pub fn nonce(&self, random: u16) -> u32 {
         self.date() << 16 | u32::from(random)
     }
@@ -435,7 +435,7 @@ impl InForce {
             }
             Provision::Seats(target) => self.aim_at(target),
             Provision::Rotate => self.epochs.want_another(),
-            // The ledger finds these among the amendments. A field here would change the reports that 0.2.0 reads.
+            // The ledger finds these among the amendments. A field here would change the reports that 0.3.0 reads.
             Provision::Predecessor(_) | Provision::Successor { .. } => {}
         }
     }

@@ -100,9 +100,8 @@ pub struct Reopening {
     pub successions: Vec<Signed<Amendment>>,
 }
 
-/// Boxes and tools of release 0.2.0 must be able to check an order's signatures, or a power cut in mid-upgrade would keep
-/// the vault closed. They know no field for the incarnations, so those are written as one more succession. It has serial
-/// 0, which no amendment has, and they pass over it.
+/// Boxes and tools of release 0.3.0 must be able to check an order's signatures, or a power cut in mid-upgrade would keep
+/// the vault closed. They find the incarnations written as one more succession. It has serial 0, which no amendment has.
 impl Reopening {
     fn list_of(&self, incarnations: &[Incarnation]) -> Signed<Amendment> {
         let padded = |it: &Incarnation| PublicKey(std::array::from_fn(|at| it.0[at % 8]));

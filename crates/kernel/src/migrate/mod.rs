@@ -7,12 +7,15 @@
 //! The first three steps may run for the five logs at once: [`Read::of`], [`Read::replay`] and [`Replay::sort`].
 //! Then comes [`finish`]. After any failure, [`begin`] again. That includes a failed read, which these steps take for damage.
 
+pub(crate) mod origin;
+
 use std::io;
 
 use bytes::Bytes;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
+use self::origin::Origin;
 use crate::base::hardware::{Chip, Disk, Position};
 use crate::base::{LOGS, encode};
 use crate::consensus::frames::{Batch, Checkpoint, Entry, Payload};
@@ -24,7 +27,6 @@ use crate::governance::order::Incarnation;
 use crate::ledger::history::Tip;
 pub use crate::ledger::released::is_released_file;
 use crate::ledger::released::{self, OldCommand, OldTip, Outline, Replayed, SPILL, Spill};
-use crate::ledger::saving::origin::Origin;
 use crate::ledger::stamps::Stamp;
 use crate::store::segments::Name;
 use crate::store::{Schedule, Sizes};

@@ -7,7 +7,6 @@ pub(super) mod blocks;
 pub(crate) mod chain;
 mod digests;
 mod loading;
-pub(crate) mod origin;
 pub(crate) mod purge;
 pub(crate) mod storage;
 pub(crate) mod worker;

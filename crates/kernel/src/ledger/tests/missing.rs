@@ -9,8 +9,8 @@ use crate::ledger::head::HeadRules;
 use crate::ledger::history::Tip;
 use crate::ledger::released::Outline;
 use crate::ledger::saving::chain::{Block, Opened};
-use crate::ledger::saving::origin::Origin;
 use crate::ledger::saving::storage::{Files, Storage};
+use crate::migrate::origin::Origin;
 use crate::store::Cut;
 use crate::store::segments::{self, Key, Row};
 

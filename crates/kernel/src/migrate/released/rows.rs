@@ -15,8 +15,8 @@ use crate::ledger::head::{Fact, Head};
 use crate::ledger::history::Tip;
 use crate::ledger::lanes::LaneHead;
 use crate::ledger::rulings::NoRecord;
-use crate::ledger::saving::origin::Origin;
 use crate::ledger::stamps::Stamp;
+use crate::migrate::origin::Origin;
 use crate::store::segments::{Key, Partition, Plain, Record, Row, RowBuf};
 
 #[derive(Default)]

@@ -11,9 +11,9 @@ use crate::governance::formats::FORMATS;
 use crate::governance::keys::{AccountHash, Keys, Membership, Seed};
 use crate::governance::order::Incarnation;
 use crate::ledger::Ledger;
-use crate::ledger::saving::origin::Origin;
 use crate::ledger::saving::storage::Files;
 use crate::ledger::saving::worker::StoreWorker;
+use crate::migrate::origin::Origin;
 use crate::store::segments::{Key, PAGE, Partition, Record, Row};
 use crate::vault::tests::start;
 

@@ -14,11 +14,13 @@ fn no_other_part_of_the_core_uses_the_raft_crate() {
     while let Some(path) = paths.pop() {
         if path.is_file() {
             assert!(
-                !std::fs::read_to_string(&path).unwrap().contains("raft::"),
+                !(std::fs::read_to_string(&path).unwrap())
+                    .replace("consensus::raft::", "")
+                    .contains("raft::"),
                 "{}",
                 path.display()
             );
-        } else if !path.ends_with("src/consensus") {
+        } else if !path.ends_with("src/consensus/raft") {
             paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
         }
     }

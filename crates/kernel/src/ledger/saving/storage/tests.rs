@@ -16,8 +16,8 @@ use crate::fixtures::{MemoryDisk, context};
 use crate::governance::Charter;
 use crate::governance::amendment::Tenure;
 use crate::governance::keys::{AccountHash, Keys, Membership, Seed};
-use crate::ledger::saving::origin::Origin;
 use crate::ledger::saving::worker::StoreWorker;
+use crate::migrate::origin::Origin;
 use crate::store::Sizes;
 use crate::store::segments::{Heads, Key, PAGE, Record, Row, Unreadable};
 
