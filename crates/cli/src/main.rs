@@ -13,6 +13,7 @@ mod ceremony;
 mod check;
 mod events;
 mod help;
+mod hosts;
 #[cfg(feature = "lab")]
 mod lab;
 mod make;

@@ -27,6 +27,8 @@ pub enum Command {
     },
     /// Restart the boxes one at a time, never at the cost of the majority.
     Restart(RestartArgs),
+    /// Read, configure, upgrade or stop hosts that boot the image, and so have no login.
+    Host(crate::hosts::Args),
 }
 
 #[derive(clap::Args)]
@@ -75,6 +77,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             settled,
         } => status(&boxes, json, settled).await,
         Command::Restart(args) => restart(&args).await,
+        Command::Host(args) => crate::hosts::run(args),
     }
 }
 

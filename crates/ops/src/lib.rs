@@ -11,6 +11,7 @@ pub mod ceremony;
 pub mod events;
 pub mod factory;
 pub mod files;
+pub mod hosts;
 pub mod issuer;
 pub mod machine;
 pub mod operate;

@@ -1,0 +1,129 @@
+//! `hushvault fleet host`: running hosts that boot the image, and so have no login.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use hushvault_ops::files;
+use hushvault_ops::hosts::{MAX_IMAGE, OperatorKey, PORT, Request, ask_all, is_whole_image};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's key.
+    #[arg(
+        long,
+        global = true,
+        value_name = "FILE",
+        default_value = "operator.key"
+    )]
+    key: PathBuf,
+    /// The port of `control` in each host.toml.
+    #[arg(long, global = true, default_value_t = PORT)]
+    port: u16,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make the operator's key.
+    NewKey,
+    /// Print the line for a host's host.toml that lets the operator's key in.
+    Key(OneHost),
+    /// Show whether each box runs, its clock and free disk, and the SHA-256 of the image that boots next.
+    Status(Hosts),
+    /// Print the end of each host's log, for its last boot and this one.
+    Log(Hosts),
+    /// Replace each box's config. `peers` and `gateways` count at once, and the rest from the next boot.
+    Configure {
+        config: PathBuf,
+        #[command(flatten)]
+        hosts: Hosts,
+    },
+    /// Replace the image that each host boots next. This restarts nothing.
+    Stage {
+        image: PathBuf,
+        #[command(flatten)]
+        hosts: Hosts,
+    },
+    /// Stop one box cleanly, and leave its host up. It loses its vote, and starts again only by a reboot.
+    Stop(OneHost),
+    /// Stop one box cleanly, and reboot its host. Give this to `fleet restart`, which waits until it is safe.
+    Reboot {
+        /// First delete the box's data, though not its chip's files. Do so only while the vault serves.
+        #[arg(long)]
+        empty_disk: bool,
+        #[command(flatten)]
+        host: OneHost,
+    },
+}
+
+#[derive(clap::Args)]
+struct Hosts {
+    /// The hosts' names or addresses, each spelt as it was for `key`.
+    #[arg(required = true, value_name = "HOST")]
+    hosts: Vec<String>,
+}
+
+/// Stopping a majority closes the vault, so no command stops several.
+#[derive(clap::Args)]
+struct OneHost {
+    /// The name or address by which you reach the host.
+    host: String,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let key =
+        || files::read::<OperatorKey>(&args.key).context("give the operator's key with --key");
+    let (hosts, request) = match args.command {
+        Command::NewKey => {
+            files::create_secret(&args.key, &OperatorKey::new(rand::random()))?;
+            eprintln!(
+                "Wrote {}. Keep a copy: without it, each host needs a visit.",
+                args.key.display()
+            );
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::Key(it) => {
+            println!(
+                "key = {}",
+                serde_json::to_string(&key()?.for_host(&it.host))?
+            );
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::Status(it) => (it.hosts, Request::Status),
+        Command::Log(it) => (it.hosts, Request::Log),
+        Command::Configure { config, hosts } => (
+            hosts.hosts,
+            Request::Configure(files::read_text(&config)?.to_string()),
+        ),
+        Command::Stage { image, hosts } => (hosts.hosts, stage(&image)?),
+        Command::Stop(it) => (vec![it.host], Request::Stop),
+        Command::Reboot { empty_disk, host } => (vec![host.host], Request::Reboot { empty_disk }),
+    };
+    let mut ending = ExitCode::SUCCESS;
+    for (host, answer) in hosts
+        .iter()
+        .zip(ask_all(&key()?, &hosts, args.port, &request))
+    {
+        match answer {
+            Ok(text) => text.lines().for_each(|line| println!("{host}: {line}")),
+            Err(error) => {
+                eprintln!("{host}: {error:#}");
+                ending = ExitCode::FAILURE;
+            }
+        }
+    }
+    Ok(ending)
+}
+
+fn stage(path: &Path) -> Result<Request> {
+    let image = files::read_bytes(path)?.to_vec();
+    ensure!(
+        is_whole_image(&image),
+        "{} is not a whole boot image of at most {} MiB; give a release's hushvault-box.efi",
+        path.display(),
+        MAX_IMAGE >> 20
+    );
+    Ok(Request::Stage(image.into()))
+}
