@@ -55,19 +55,18 @@ fn build(mut cargo: Command, program: &Path) -> Result<()> {
         ))
     };
     let (target, folder, name) = parts().context("it is not in a folder that cargo made")?;
-    // Without `-p`, cargo settles on the features that it chose for the command, and reuses what it built.
-    cargo.args([
-        "build",
-        "--profile",
-        if folder == "debug" { "dev" } else { folder },
-    ]);
+    // Cargo settles on the features that it chose for this process, and so reuses what it built. Tests bring features
+    // of their own, and each program is built for its package's test `program`.
+    if env::var_os("CARGO_BIN_EXE_hushvault").is_some() {
+        cargo.args(["test", "--no-run", "--workspace", "--test", "program"]);
+    } else {
+        cargo.args(["build", "--bin"]).arg(name);
+    }
+    if folder != "debug" {
+        cargo.args(["--profile", folder]);
+    }
     cargo.args(hushvault_chip::tpm::BUILT.then_some("--features=tpm"));
-    let output = cargo
-        .arg("--target-dir")
-        .arg(target)
-        .arg("--bin")
-        .arg(name)
-        .output()?;
+    let output = cargo.arg("--target-dir").arg(target).output()?;
     ensure!(
         output.status.success(),
         "{}",
