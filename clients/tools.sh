@@ -44,3 +44,37 @@ bind() {
     cp "$target/debug/libhushvault_mobile.so" "$2"
     "$target/debug/uniffi-bindgen" generate --no-format --language "$1" --out-dir "$2" "$2/libhushvault_mobile.so"
 }
+
+# find_chromium: sets $CHROMIUM. If the machine has none, Debian's is unpacked.
+find_chromium() {
+    if ! CHROMIUM=$(command -v "${CHROMIUM:-chromium}"); then
+        once "$cache/chromium" fetch_chromium
+        CHROMIUM=$cache/chromium/run
+    fi
+    export CHROMIUM
+}
+fetch_chromium() {
+    unpack chromium fonts-liberation
+    echo "<fontconfig><dir>$PWD/usr/share/fonts</dir><dir>/usr/share/fonts</dir></fontconfig>" >fonts.conf
+    libraries=$(find "$PWD" -name '*.so*' -printf '%h:\n' | sort -u | tr -d '\n')
+    printf '#!/bin/sh\nLD_LIBRARY_PATH="%s" FONTCONFIG_FILE="%s" exec "%s" "$@"\n' \
+        "${libraries%:}" "$PWD/fonts.conf" "$PWD/usr/lib/chromium/chromium" >run
+    chmod +x run
+}
+
+# in_parts PARTS [--list | --build | PART]: calls the script's `build`, and then its `part` for each of these words.
+# After --build, the parts may run side by side.
+in_parts() {
+    case ${2:-} in
+    --list) echo "$1" | xargs -n 1 ;;
+    --build) build ;;
+    '')
+        build
+        for name in $1; do part "$name"; done
+        ;;
+    *)
+        echo "$1" | xargs -n 1 | grep -qxF -- "$2" || { echo "There is no part $2. There are: $1" >&2 && exit 2; }
+        part "$2"
+        ;;
+    esac
+}
