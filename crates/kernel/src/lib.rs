@@ -53,7 +53,7 @@ mod vault;
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, keyring, tuning};
 pub use calls::events;
-pub use calls::requests::{Operation, Request, Trying};
+pub use calls::requests::{Operation, Request};
 pub use consensus::context::{Outcome, Receipt, Situation, host};
 pub use consensus::frames::{Parcel, Wire};
 pub use consensus::journal::{Found, Journal, JournalDone, JournalJob};

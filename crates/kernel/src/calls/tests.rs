@@ -21,13 +21,13 @@ use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
-use crate::calls::requests::{Operation, Read, Trying};
+use crate::calls::requests::{Operation, Read};
 use crate::consensus::context::{Decision, Outcome};
 use crate::fixtures::context;
 use crate::governance::keys::{AccountHash, Membership, Seed};
 use crate::governance::order::OrderId;
 use crate::ledger::Ledger;
-use crate::ledger::command::Command;
+use crate::ledger::command::{Attempt, Command};
 use crate::ledger::record::Record;
 use crate::ledger::rows::Found;
 use crate::policy::admission::{Priority, Rank, Uses};
@@ -112,16 +112,13 @@ fn operation(step: Step) -> Operation {
     request.operation
 }
 
-fn trying(step: Step) -> Trying {
-    let Operation::Try(trying) = operation(step) else {
-        panic!("the call is not a try")
-    };
-    trying
+fn trying(step: Step) -> Attempt {
+    (operation(step).attempt().cloned()).expect("the call is not a try")
 }
 
 /// The try's attempt, as it goes into a batch.
 fn logged(step: Step) -> Vec<u8> {
-    crate::base::encode(&Command::Attempt(trying(step).attempt))
+    crate::base::encode(&Command::Attempt(trying(step)))
 }
 
 impl Scene {
@@ -561,7 +558,7 @@ fn a_try_keeps_its_id_under_any_ticket_and_names_the_version_of_that_ticket() {
     let (scene, retried) = (Scene::new(), typed(WRONG));
     let attempt = |version, typed: &exchange::Prover| {
         let opened = scene.open(&scene.opening(Purpose::Exchange), RIGHT, version);
-        trying(scene.deliver(&scene.finishing(&opened, typed).bytes)).attempt
+        trying(scene.deliver(&scene.finishing(&opened, typed).bytes))
     };
     let (first, second, other) = (
         attempt(1, &retried),
@@ -580,7 +577,7 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
     let scene = Scene::new();
     let opened = scene.opened();
     let finish = scene.finishing(&opened, &typed(WRONG));
-    let try_id = trying(scene.deliver(&finish.bytes)).attempt.try_id;
+    let try_id = trying(scene.deliver(&finish.bytes)).try_id;
     let enroll = Finish::Enroll(Enroll {
         id: EnrollmentId([1; 16]),
         version: 0,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hushvault_box::policy::admission::{Priority, Rank, Shares};
 use hushvault_kernel::keys::{AccountHash, TryId};
-use hushvault_kernel::{Attempt, Event, Operation, Outcome, Request, RequestId, Trying};
+use hushvault_kernel::{Attempt, Event, Operation, Outcome, Request, RequestId};
 use hushvault_protocol::exchange::{Proof, Share};
 
 use super::SCALE;
@@ -207,16 +207,13 @@ impl World {
         let accounts = &self.crowd.accounts;
         let (account, proof) = &accounts[person as usize % accounts.len()];
         let (account, id) = (*account, TryId(person.to_le_bytes()));
-        let trying = Trying {
-            attempt: Attempt::new(&self.keys, (account, 1, id), proof, proof),
-            successor: None,
-            earlier: Vec::new(),
-        };
+        let attempt = Attempt::new(&self.keys, (account, 1, id), proof, proof);
+        let trying = Operation::of_a_try(attempt, None, Vec::new());
         let read = self.process(machine).shelf.look_up(account, Some(id));
         let Ok(stored) = read.finish(&self.machines[machine].hardware) else {
             return;
         };
-        let (request, _) = Request::new(stored, Operation::Try(trying));
+        let (request, _) = Request::new(stored, trying);
         let now = self.now();
         let process = self.process(machine);
         let request_id = process.next_request_id();

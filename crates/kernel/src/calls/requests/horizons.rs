@@ -153,8 +153,8 @@ impl Requests {
         } else if let Some(open) = self.open.remove_entry(&request_id) {
             self.resume((cx, logs), open, |_, scene, request, stage| {
                 match (stage, &request.operation) {
-                    (Stage::CatchingUp(it), Operation::Try(trying)) => {
-                        trying.caught_up(scene, it.matched)
+                    (Stage::CatchingUp(it), Operation::Recover(recovering)) => {
+                        recovering.caught_up(scene, it.matched)
                     }
                     _ => Next::Reply(Decision::Hint(Hint::GaveUp)),
                 }

@@ -52,7 +52,7 @@ pub(crate) use self::moving::{Asked, Mover, Moving};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
-pub use self::trying::Trying;
+pub(crate) use self::trying::{Recovering, Writing};
 use crate::base::hardware::Position;
 use crate::base::tuning::PATIENCE_TICKS;
 use crate::base::{LOGS, RequestId};
@@ -166,7 +166,8 @@ pub(crate) fn unused(log: usize, as_of: Position) -> Stored {
 pub enum Operation {
     Read(Read),
     Enroll(Enrollment),
-    Try(Trying),
+    Recover(Recovering),
+    Write(Writing),
     Reset(Resetting),
     Delete,
     Move(Moving),
@@ -179,7 +180,7 @@ impl Operation {
             Self::Read(Read::Recall(id) | Read::Fate(id)) => Some(*id),
             Self::Read(_) | Self::Delete | Self::Move(_) => None,
             Self::Enroll(enrollment) => Some(enrollment.id),
-            Self::Try(trying) => Some(trying.attempt.try_id),
+            Self::Recover(_) | Self::Write(_) => Some(self.attempt()?.try_id),
             Self::Reset(resetting) => Some(resetting.id),
         }
     }
@@ -194,7 +195,8 @@ impl Operation {
         match self {
             Self::Read(read) => read.begin(scene),
             Self::Enroll(enrollment) => enrolling::begin(enrollment, scene),
-            Self::Try(trying) => trying.begin(scene),
+            Self::Recover(recovering) => recovering.begin(scene),
+            Self::Write(writing) => writing.begin(scene),
             Self::Reset(resetting) => resetting.begin(scene),
             Self::Delete => deleting::begin(scene),
             Self::Move(_) => scene.barrier_at_home(),
@@ -468,7 +470,10 @@ impl Requests {
                 }
                 Operation::Read(read) => read.passed_barrier(scene),
                 Operation::Reset(resetting) => resetting.ruled(scene),
-                Operation::Try(it) if let Err(known) = it.review(scene) => {
+                Operation::Recover(it) if let Err(known) = scene.review(&it.attempt) => {
+                    (scene.ahead_of_writes(&it.attempt)).unwrap_or_else(|| known.into())
+                }
+                Operation::Write(it) if let Err(known) = scene.review(&it.attempt) => {
                     it.turn(scene).unwrap_or_else(|| known.into())
                 }
                 _ => continue,
@@ -508,10 +513,8 @@ impl Requests {
         let Some(mut open) = self.take_if(request_id, awaited) else {
             return self.note_commit(log, request_id);
         };
-        if let (Ruling::Retyped(place, id), Operation::Try(it)) =
-            (&ruling, &mut open.request.operation)
-        {
-            it.go_on_as(*id);
+        if let Ruling::Retyped(place, id) = &ruling {
+            open.request.operation.go_on_as(*id);
             open.request.retyped = Some(*place);
         }
         let step =
@@ -522,7 +525,8 @@ impl Requests {
                     wire::Answer::Again.into()
                 }
                 Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
-                Operation::Try(trying) => trying.ruled(scene, log, ruling),
+                Operation::Recover(recovering) => recovering.ruled(scene, log, ruling),
+                Operation::Write(writing) => writing.ruled(scene, log, ruling),
                 Operation::Reset(resetting) => resetting.ruled(scene),
                 Operation::Delete => deleting::ruled(scene),
                 Operation::Move(moving) => moving.ruled(scene),
@@ -632,10 +636,10 @@ impl Requests {
         for (&request_id, Open { request, stage, .. }) in
             self.open.iter_mut().filter(|_| lost.contains(&true))
         {
-            if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &request.operation)
+            if let (Stage::Awaiting(lane), Some(_)) = (stage, request.operation.attempt())
                 && lost[*lane]
                 && let Some(scene) = &mut Scene::new(cx, logs, request_id, request)
-                && let Some(other) = trying.move_on(scene)
+                && let Some(other) = request.operation.move_on(scene)
             {
                 request.waits_in(&mut logs[other]);
                 *lane = other;

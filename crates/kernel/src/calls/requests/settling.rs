@@ -8,7 +8,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::wire::Answer;
 
 use super::lanes::{oldest_format, pardon, settle};
-use super::{Next, Operation, Scene, Trying};
+use super::{Next, Operation, Scene, Writing};
 use crate::consensus::replica::Logs;
 use crate::ledger::command::{Command, Rewrite};
 use crate::ledger::head::Head;
@@ -36,14 +36,20 @@ impl Scene<'_> {
         let (lines, head) = (&self.home().lines, &self.head);
         let next = match of {
             Operation::Delete if head.is_being_deleted() => Answer::Locked.into(),
-            Operation::Try(it) if head.is_changing_by(it.attempt.try_id) => Answer::Changed.into(),
+            _ if of
+                .attempt()
+                .is_some_and(|it| head.is_changing_by(it.try_id)) =>
+            {
+                Answer::Changed.into()
+            }
             Operation::Reset(it)
                 if head.is_changing_by(it.id) && !lines.awaits_word(head, version, it.key) =>
             {
                 Answer::Changed.into()
             }
-            Operation::Try(it)
-                if it.attempt.version < version && lines.may_follow(head, it.attempt.try_id) =>
+            _ if let Some(it) = of.attempt()
+                && it.version < version
+                && lines.may_follow(head, it.try_id) =>
             {
                 self.next_ticket(true)?
             }
@@ -54,7 +60,7 @@ impl Scene<'_> {
     }
 
     /// One commit settles a write, and takes step 1 of the next. Home declines that if it comes first.
-    pub(super) fn follow_the_settling(&mut self, write: &Trying) -> Option<Next> {
+    pub(super) fn follow_the_settling(&mut self, write: &Writing) -> Option<Next> {
         let (head, from) = (&self.head, write.attempt.version);
         let is_due = head.in_force() == Err(NoRecord::Unsettled(from))
             && self.home().lines.may_follow(head, write.attempt.try_id)
@@ -65,7 +71,7 @@ impl Scene<'_> {
         let rewrite = Rewrite {
             attempt,
             from,
-            successor: write.successor.clone()?,
+            successor: write.successor.clone(),
         };
         settle(self.cx, self.logs, None, &self.head, from);
         Some(self.propose_at_home(Command::Rewrite(rewrite.into())))

@@ -21,7 +21,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
-use super::{Forgetting, Operation, Read, Request, Requests, Resetting, Trying};
+use super::{Forgetting, Operation, Read, Recovering, Request, Requests, Resetting};
 use crate::base::tuning::{LONGEST_WAIT_WHEN_LEAVING, OUTCOME_TICKS, PATIENCE_TICKS};
 use crate::base::{LOGS, RequestId};
 use crate::consensus::context::{Decision, Receipt};
@@ -55,11 +55,7 @@ fn trying_at(version: Version, number: u8) -> Operation {
         &expected,
         &presented,
     );
-    Operation::Try(Trying {
-        attempt,
-        successor: None,
-        earlier: Vec::new(),
-    })
+    Operation::of_a_try(attempt, None, Vec::new())
 }
 
 fn fence(version: Version) -> Command {

@@ -28,7 +28,7 @@ fn result(call: &SealedCall, step: Step) -> String {
     match &step {
         Step::Request(
             Request {
-                operation: Operation::Try(_),
+                operation: Operation::Recover(_) | Operation::Write(_),
                 ..
             },
             _,

@@ -93,11 +93,8 @@ impl Siege {
         self.bench
             .serve_for(stranger, Operation::Enroll(enrollment));
         let is_judged = |number: &u8| {
-            let guess = Operation::Try(Trying {
-                attempt: self.attempt(self.strangers, *number),
-                successor: None,
-                earlier: Vec::new(),
-            });
+            let guess =
+                Operation::of_a_try(self.attempt(self.strangers, *number), None, Vec::new());
             let decision = self.bench.serve_for(stranger, guess);
             !matches!(decision, Decision::Answer(Answer::AllowanceSpent))
         };
@@ -351,7 +348,7 @@ fn a_spent_allowance_opens_the_exchange_that_a_reset_needs_and_judges_no_try() {
 fn a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost() {
     let mut bench = Bench::enrolled();
     for lane in 0..LOGS {
-        let Operation::Try(Trying { attempt, .. }) = trying(1) else {
+        let Operation::Recover(Recovering { attempt, .. }) = trying(1) else {
             unreachable!()
         };
         bench.commit_alone(lane, Command::Attempt(attempt));

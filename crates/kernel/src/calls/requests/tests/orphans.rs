@@ -223,7 +223,7 @@ impl Bench {
     /// As a box would propose it that knows nothing of any write.
     fn serves_the_first_record(&mut self) -> bool {
         self.logs.iter_mut().any(|lane| {
-            let Operation::Try(Trying { attempt, .. }) = trying(RIGHT) else {
+            let Operation::Recover(Recovering { attempt, .. }) = trying(RIGHT) else {
                 unreachable!()
             };
             let ruling = lane.ledger.assume(Command::Attempt(attempt), &self.cx.keys);
@@ -298,7 +298,7 @@ fn no_guess_is_compared_with_a_record_whose_write_a_deletion_has_overtaken() {
     let mut bench = Bench::enrolled();
     bench.commit_alone(HOME, Command::Change(bench.reset(1, 5)));
     bench.commit_alone(HOME, Command::Delete(Deletion(account())));
-    let Operation::Try(Trying { attempt, .. }) = trying_at(2, 1) else {
+    let Operation::Recover(Recovering { attempt, .. }) = trying_at(2, 1) else {
         unreachable!()
     };
     let (from, successor) = (2, bench.reset(2, 6).successor);

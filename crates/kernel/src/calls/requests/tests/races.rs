@@ -188,11 +188,11 @@ impl Story {
                         key: Some(TryId([phone.writes.key; _])),
                         earliest: precedence.earliest(version),
                     }),
-                    false => Operation::Try(Trying {
-                        attempt: Attempt::new(&bench.cx.keys, of, &proofs[0], &proofs[1]),
-                        successor: Some(change.successor),
-                        earlier: Vec::new(),
-                    }),
+                    false => Operation::of_a_try(
+                        Attempt::new(&bench.cx.keys, of, &proofs[0], &proofs[1]),
+                        Some(change.successor),
+                        Vec::new(),
+                    ),
                 }
             }
         };

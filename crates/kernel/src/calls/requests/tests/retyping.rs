@@ -17,11 +17,7 @@ fn attempt(number: u8, typo: u8) -> Attempt {
 }
 
 fn typing(number: u8, typo: u8) -> Operation {
-    Operation::Try(Trying {
-        attempt: attempt(number, typo),
-        successor: None,
-        earlier: Vec::new(),
-    })
+    Operation::of_a_try(attempt(number, typo), None, Vec::new())
 }
 
 impl Bench {

@@ -127,7 +127,7 @@ fn an_account_whose_lockout_or_deletion_was_undone_at_home_alone_is_locked_to_ev
 fn a_right_try_does_not_wait_for_entries_that_were_undone() {
     let mut bench = Bench::enrolled();
     bench.keep_horizons();
-    let Operation::Try(Trying { attempt, .. }) = trying(RIGHT) else {
+    let Operation::Recover(Recovering { attempt, .. }) = trying(RIGHT) else {
         unreachable!()
     };
     // It is in two lanes, and only the second commits.

@@ -66,11 +66,11 @@ impl Phones {
     fn a_try(&self, phone: u8, version: Version, writes: bool) -> Operation {
         let (expected, presented) = (Proof::new([1; _]), Proof::new([phone.min(1); _]));
         let id = (account(), version, TryId([phone; _]));
-        Operation::Try(Trying {
-            attempt: Attempt::new(&self.bench.cx.keys, id, &expected, &presented),
-            successor: writes.then(|| self.bench.reset(version, phone).successor),
-            earlier: Vec::new(),
-        })
+        Operation::of_a_try(
+            Attempt::new(&self.bench.cx.keys, id, &expected, &presented),
+            writes.then(|| self.bench.reset(version, phone).successor),
+            Vec::new(),
+        )
     }
 
     fn change(&mut self, phone: u8, version: Version, has_turn: bool) {
@@ -491,12 +491,12 @@ fn a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_w
     // Phone 2's `finish` is lost, and its call ends.
     phones.reset(1, 2, 7);
     assert_eq!(phones.run(ROUND), [(1, Changed)]);
-    let Operation::Try(mut erasure) = phones.a_try(3, 2, true) else {
+    let Operation::Write(mut erasure) = phones.a_try(3, 2, true) else {
         unreachable!()
     };
     let enrollment = TryId([9; _]);
-    erasure.successor = Some(Successor::Nothing { enrollment });
-    phones.send(3, false, Operation::Try(erasure));
+    erasure.successor = Successor::Nothing { enrollment };
+    phones.send(3, false, Operation::Write(erasure));
     assert_eq!(phones.run(ROUND), [(3, Changed)]);
 
     // Another device enrolls just before that `finish` comes.

@@ -11,7 +11,7 @@ use crate::ledger::tallies::WrongTry;
 impl Bench {
     /// Another box has this lane judge a try.
     pub fn hold(&mut self, lane: usize, number: u8) {
-        let Operation::Try(Trying { mut attempt, .. }) = trying(number) else {
+        let Operation::Recover(Recovering { mut attempt, .. }) = trying(number) else {
             unreachable!()
         };
         attempt.pardon = pardon(&self.logs, lane, &self.head()).unwrap();

@@ -7,13 +7,11 @@ use crate::ledger::rulings::NoRecord;
 
 impl Bench {
     pub fn writing(&self, version: Version, number: u8) -> Operation {
-        let Operation::Try(trying) = trying_at(version, number) else {
+        let Operation::Recover(trying) = trying_at(version, number) else {
             unreachable!()
         };
-        Operation::Try(Trying {
-            successor: Some(self.reset(version, number).successor),
-            ..trying
-        })
+        let successor = self.reset(version, number).successor;
+        Operation::of_a_try(trying.attempt, Some(successor), trying.earlier)
     }
 
     fn version(&self) -> Result<Version, NoRecord> {
@@ -86,13 +84,13 @@ fn nor_if_other_boxes_fence_it_and_tally_the_tenth_guess_while_it_waits() {
 fn a_write_that_overtakes_the_settling_before_it_is_not_compared() {
     let mut bench = Bench::enrolled();
     bench.hear(HOME, Command::Change(bench.reset(1, 1)));
-    let Operation::Try(it) = bench.writing(2, 2) else {
+    let Operation::Write(it) = bench.writing(2, 2) else {
         unreachable!()
     };
     let rewrite = Rewrite {
         attempt: it.attempt,
         from: 2,
-        successor: it.successor.unwrap(),
+        successor: it.successor,
     };
     bench.commit_alone(HOME, Command::Rewrite(rewrite.into()));
     assert!(bench.logs[HOME].ledger.lane_view(account()).held.is_none());
