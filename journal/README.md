@@ -37,6 +37,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Two fleets, one history](two-fleets-one-history.md): which fleet settles a doubt
 - [Moves, events, scopes and generations, reviewed](moves-and-events-reviewed.md): a wrong root, an evicted copy, and a count that a stranger reset
 - [Typos must not spend the allowance](refunds.md)
+- [One anchor](one-anchor.md): how the fleet knows a typo that is typed again
 - [A broken box must not be enough](pepper.md): a pepper from the account service
 - [Three holes in the budgets and in `enrolled`](budgets-attacked.md): guesses taken before the owner came, writes spent by a few, and an answer after a lockout
 - [The identity point stays](the-identity-point.md): what of `x = 0` is left to the hardware

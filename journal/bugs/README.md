@@ -188,6 +188,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [A retyped try that was counted was said to have cost nothing](retyped-try-is-said-to-be-free.md)
 - [Memos outlived their record](memos-stay-on-the-phone.md)
+- [One unanswered typo locked the account](one-typo-locks-the-account.md)
+- [Boxes trusted memos too much](memos-trust-too-much.md)
 - [An account service of 0.2.0 could enroll nobody with a new library](untagged-token-enrolls-nobody.md)
 - [One site could keep an app from renewing its pass](busy-site-hides-a-bad-pass.md)
 - [A deletion in the new fleet alone was confirmed, and the key stayed](deletion-leaves-the-old-fleet-out.md)

@@ -23,6 +23,8 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 ## The typo
 
+[One anchor](../one-anchor.md) has since replaced the memos of this section, and mended most of its open cases.
+
 **Fix.** Before a try leaves, the library stores a [*memo*](../../docs/protocol.md#memos) beside the receipts. It splits `x` into a random part, which it stores, and the rest, which it seals with the share so that only a box can read them. A later process sends its tries with those memos. From format 6 on, the lane finds out whether the password is the same, at the very point where it would compare. If it is, the try goes on as a retry of the earlier one.
 
 **Why that gives no free test.** The stored part is random, and the phone never has the earlier share again, so it cannot recall that. The new try has its own random share, by which every free answer goes. Sameness shows only after the commit, and only where any other wrong password would have been counted. Two shares whose difference is a known multiple of `G` commit to one password, so one id still stands for one password.

@@ -1,0 +1,65 @@
+# One anchor
+
+**The problem.** A typo whose answer is lost gets typed again. [Memos](bugs/a-new-process-forgets.md#the-typo) spared that second guess only sometimes, and [one typo could lock an account](bugs/one-typo-locks-the-account.md) with no `wrong` ever shown.
+
+**The rule.** On one device and one record, a typo is not charged twice unless the person has seen a verdict in between.
+
+**The design.** The phone stores one random scalar for an account, its *anchor*, and each try sends `x` less that. The box's keyed hash of the rest of the share is the try's *tag*. Lanes hold it beside the id, and home stores it beside the tally. [The proofs](../docs/proofs.md#lanes) have the argument.
+
+## Options
+
+| option | why not |
+|---|---|
+| Mend the memos: keep the oldest, and read them again in each tab | A call has room for three, and nine typos can matter. Each needs a write, so a full disk has none. |
+| No state on the phone | The fleet could not tell a retyped typo from a second phone, and one wrong password would never lock an account. |
+| The tag as the try's only id | It would change no head. But no recall could find a try, and a retry at the next version would be a second guess. |
+| Tags matched only against the tallies that the proposer has seen | This was the first plan. Two lanes that judge one typo at once both count it, and that is just what tries do that have queued through an outage. The model's `HomeIgnoresTags` shows it in 6 steps. |
+| The same, and a copy relabels the later hold with the counted id | On paper it buys a guess: a copy that is late moves a shut lane back to an earlier tally. |
+| **A hold's tally is the first with its id or its tag** | Chosen. It costs three commands and one stored change that carry tags. |
+| The offset as a link with an empty memo | Boxes of 0.3.0 would take it with no second round trip. But it hides a new field in an old one. |
+
+## The model
+
+`crates/sim/tests/lanes/retyping.rs` lets a caller pair two ids and two tags of one password in any way, with boxes that are stale by any amount. It checks that no more passwords are compared than the limit, that a new one is compared while a guess is left, that no id or tag is charged twice, and that a tag shows only where another password would cost a guess.
+
+| lanes | limit | passwords that are retyped | states |
+|---|---|---|---|
+| 2 | 3 | 2 | 7,256 |
+| 2 | 4 | 1 | 16,946 |
+| 2 | 4 | 2 | 128,914 |
+| 3 | 3 | 1 | 189,995 |
+
+Five broken rules each fail. A pardon that names only the id buys a guess, in 9 steps. We guessed that an attempt which leaves out the tallied tags would too, and it did not with two lanes and three guesses. Those tags are what gives a repeat its answer. The model has no forgetting, changes or horizons. In the simulator, three phones in four send anchors, and half of their typos come from two tabs at once.
+
+## Room in a head
+
+A row gives a head 255 bytes, and a longer one stops every box. With no tags the largest has 238.
+
+| tags | |
+|---|---|
+| 8 bytes, on the first few tallies only | The last guesses, which matter most, would be unprotected. |
+| 4 bytes | Nine fit, but one attacked account in 10^8 gives an eleventh guess. |
+| **6 bytes, dropped at the tenth tally** | Chosen. That is one account in 2^42. A locked account needs no tags, and merges allow that one change. |
+
+Nine tags fit while a log's index is below 2^49, with any era. No byte is left for another field.
+
+A lane compares the password first, and looks at the tag only if that is wrong. In the other order, a false match would call the right password wrong about once in a century at peak.
+
+## The phone
+
+The anchor goes when the person has seen a verdict: at `acknowledge`, at the account's next call, or at a try of a later account from the same client. A new process that finds one takes the verdict as unseen.
+
+A tab may acknowledge long after another has used the same anchor. So each try overwrites a mark beside it, and only the latest try's verdict removes it. No lock is taken, since a paused process would keep it. If nothing can be stored the anchor is zero, which errs towards sparing a guess.
+
+## Cost
+
+None of this was measured. An anchored try costs its box one more multiplication of `G`, with a decoding and an encoding. A head with three tags no longer fits a ticket, so its `finish` reads the disk. The phone syncs 32 bytes where it synced 649.
+
+## What is left
+
+- Before format 7, a new app has no protection across a restart. With boxes of 0.3.0 its first try under each ticket also takes one more round trip.
+- An app that keeps receipts itself has no anchor.
+- If not even an empty file can be made, or a browser's storage is full, the anchor is zero only until there is room. A typo then costs once more. While it lasts, one wrong password never locks the account.
+- A move makes another record, so a typo costs again there.
+- A lane's tombstones keep no tags. After a rollback of home alone, a typo that two lanes held at once may be counted twice, and a tally that is made again has no tag.
+- A typo that got no answer is not refunded to the fleet's allowance, since the phone no longer has its share.
