@@ -33,6 +33,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Changing and erasing a record](changing-a-record.md)
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [A successor fleet](a-successor-fleet.md): park, leave, arrive
+- [Moves and rollbacks](moves-and-rollbacks.md): a copy is named by its record, and waits for the floor
 - [Two fleets, one table](two-fleets-one-table.md), and a notice for what does not move
 - [Two fleets, one history](two-fleets-one-history.md): which fleet settles a doubt
 - [Moves, events, scopes and generations, reviewed](moves-and-events-reviewed.md): a wrong root, an evicted copy, and a count that a stranger reset

@@ -164,7 +164,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A known typo cost a second guess after a move](typo-costs-again-after-a-move.md)
 - [A repeated erasure erased a later key](repeated-erasure-erases-a-later-key.md)
 - [A lost reply beside a second write misled an app](doubts-beside-a-second-write.md)
-- [A copy of an earlier key blocked a move out of 0.2.0](no-notice-from-0.2.0.md) \*
+- [A copy of an earlier key blocked a move out of 0.2.0](no-notice-from-0.2.0.md)
 - [An abandoned move's copy can block later moves](copy-blocks-a-move.md) \*
 - [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)
 - [Several writes in doubt on a full disk refused every recovery](brief-receipts.md) \*

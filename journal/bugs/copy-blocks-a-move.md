@@ -1,6 +1,6 @@
 # An abandoned move's copy can block later moves
 
-**Open.** The key stays in the old fleet, and is served there.
+**Mended for a copy of another version,** which [an identity](../moves-and-rollbacks.md) now ends. One of the present version with another key or pepper still blocks, since an older app may be about to leave for it. The key then stays in the old fleet, and is served there.
 
 **How it shows.** An independent tester cut a move off after its `park`, and rolled the old fleet back past the last change. Every later move was `invalid`. So it is if the tool of 0.2.0 has parked a copy [under a wrong pepper](stale-copy-arrives.md).
 
@@ -14,4 +14,4 @@
 | Let the later ticket win under any pepper | That was built as `ae0ad1f1`, and lost a key. |
 | Let a notice end later copies too | On paper, an old notice could be replayed against the only copy. |
 
-**Test.** `a_copy_from_before_a_rollback_of_the_old_fleet_blocks_no_move` is expected to fail. `no_move_leaves_for_a_copy_under_another_pepper` shows the way out.
+**Test.** `a_copy_from_before_a_rollback_of_the_old_fleet_blocks_no_move` now passes. `no_move_leaves_for_a_copy_under_another_pepper` shows the way out.

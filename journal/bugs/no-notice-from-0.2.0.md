@@ -1,6 +1,6 @@
 # A copy of an earlier key blocked a move out of 0.2.0
 
-**Mended for a token that may delete. A limit for any other.**
+**Gone with its mechanism.** A record now [moves only out of a fleet in format 7](../moves-and-rollbacks.md), so the unsigned notice and its tests are deleted.
 
 **How it showed.** In an independent review, a move out of a fleet on 0.2.0 was cut off, and the key was then replaced. Each later move was `invalid`, and TypeScript said that the call did not decode.
 

@@ -18,4 +18,4 @@ The box compares the two reset checks, which say nothing of a password. The comm
 **Cost.** Someone whose move was cut off, whose old fleet is lost, and whose phone does not hold that key must have the name deleted, and start a new generation.
 The library of 0.1.0 cannot read the refusal, and gives up at its deadline. A stolen sign-in could still park over a copy, until [a later fix](sign-in-parks-over-a-copy.md).
 
-**Test.** `a_move_that_was_cut_off_outlasts_every_app_that_does_not_name_its_predecessor`, and `only_a_token_that_could_lock_the_account_evicts_a_parked_record_and_the_feed_shows_it`. Every library runs both paths in `clients/cases/successor.py`.
+**Test.** `a_move_that_was_cut_off_outlasts_every_app_that_does_not_name_its_predecessor`, and `only_a_token_that_could_lock_the_account_evicts_a_parked_record`. Every library runs both paths in `clients/cases/successor.py`.

@@ -1,6 +1,6 @@
 # A move brought an abandoned copy into force
 
-Both ways in which it showed are mended. [A third](#what-is-left) is open.
+Mended: a copy is now [named by its record](../moves-and-rollbacks.md). That replaced the ordering by tickets which this page describes. [One case](#what-is-left) is open.
 
 **How it showed.** A move was cut off after its `park`. A later one said `active`, and its own password then gave no key. An independent tester showed that in two ways: the tool of 0.2.0 had parked under a wrong pepper, or the old fleet was rolled back and used the same version for another password.
 
@@ -26,11 +26,6 @@ One older test parked twice to show that a retry is free, with a new token each 
 
 ## What is left
 
-After a rollback of the old fleet, one version can still stand for two passwords. The earlier one comes into force:
+An app of 0.3.0 or before knows a record only by its version. On TPMs the old fleet refuses its `leave` once it has given up exactness. Restored stand-ins do not know that they were restored. There, such an app's move brings an abandoned copy of the same version into force, and the person needs the password that the rollback undid, or a phone that holds the key.
 
-- if a phone was paused in its move before the rollback, and goes on after it. The old fleet cannot tell its `leave` from a new one;
-- if the new fleet is in format 5, which has no step that replaces a copy;
-- if one token parks both copies within 30 s.
-
-The person then needs the password that the rollback undid, or a phone that holds the key. A cure needs a name for the old record that no rollback gives out twice, in both `park` and `leave`. A fleet of 0.2.0 has none.
-`a_move_that_began_before_a_rollback_of_the_old_fleet_undoes_no_later_change` is expected to fail.
+`an_older_apps_move_after_restored_stand_ins_undoes_no_later_change` is expected to fail.

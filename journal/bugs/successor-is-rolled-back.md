@@ -1,6 +1,6 @@
 # A rollback of the successor loses a key that had moved
 
-**Open.** This was first called a limit that no fix can remove. That argument does not hold.
+**Mended on TPMs, in format 7:** [the move waits for an advance that comes anyway](../moves-and-rollbacks.md). Restored stand-ins stay a limit. The rest of this page is from before that.
 
 **How it shows.** An independent review put back a successor's machines, with their stand-in chips, to before a move. The custodians reopened it, and the key was in neither fleet. [Giving up exactness](giving-up-exactness.md) can do the same. No exact reopening on real chips does, and each of these also loses the enrollments of that time.
 
@@ -27,5 +27,5 @@ But ten moves took ten writes on a TPM. Parks can share one, but a phone waits o
 
 **What happens.** Calls say `invalid`, and never `no_account`. [Delete the name](../../docs/account-service.md#two-fleets). A phone that holds the key then enrolls it under the next generation.
 
-**Test.** `a_key_outlives_a_rollback_of_the_successor_to_before_its_move` and `a_key_that_has_moved_outlives_an_order_that_gives_up_exactness` are expected to fail. `moves_cost_a_tpm_no_write` failed with the attempt.
+**Test.** `a_key_outlives_a_rollback_of_the_successor_to_before_its_move`, on stand-ins, is expected to fail. Those on TPMs are in `hostile/tpm/moves.rs`. `moves_cost_a_tpm_no_write` failed with the attempt.
 `a_name_that_is_stranded_between_the_fleets_is_deleted_while_the_old_one_counts` is expected to fail too: after the order `predecessor`, [such a name cannot be deleted](deletion-leaves-the-old-fleet-out.md) until `--gone`.

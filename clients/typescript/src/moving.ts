@@ -6,6 +6,7 @@ import { Call, during, rank, toFailure } from "./call.js";
 import type { Settings } from "./options.js";
 import {
   Stop,
+  awaitsAMove,
   denied,
   hasMoved,
   isLocked,
@@ -14,12 +15,10 @@ import {
   type Failure,
   type Outcome,
 } from "./outcome.js";
-import { varint } from "./protocol/encoding.js";
 import { sealFinish } from "./protocol/envelope.js";
-import type { Answer, Move, Objection, Whereabouts } from "./protocol/messages.js";
+import type { Answer, Copy, Identity, Move, Whereabouts } from "./protocol/messages.js";
 import { destination, parkingId } from "./protocol/moving.js";
 import { Secrets, jobFor, resetSecret } from "./protocol/password.js";
-import { join } from "./protocol/primitives.js";
 import { normalised } from "./protocol/spelling.js";
 import type { Session, Stake } from "./session.js";
 
@@ -29,13 +28,15 @@ const NEW_FLEETS_SAY_MS = 2000;
 const NOTICE_MS = 3000;
 /** A call follows an account that is erased or moves under it, but not for ever. */
 const MOST_LOOKS = 3;
+/** No copy has this name. */
+const NO_COPY = new Uint8Array(16);
 
 const TAKEN =
   "this name is taken or locked in the new fleet, so the key stays in the old one; if an abandoned move's copy has taken it, change the password and move again";
 const ASTRAY =
   "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
-const IN_THE_WAY =
-  "the new fleet has a copy of an earlier key, so this one stays in the old fleet; upgrade that, or move with a token that may delete";
+const OUTDATED =
+  "a fleet does not know how this app moves an account, so the key stays where it is; upgrade both, and switch them to their newest format";
 const UNSPELLABLE = "a new record cannot have this password; change it, and then move";
 
 type Place =
@@ -56,7 +57,7 @@ type Here = () => Promise<Outcome>;
 export class Moving {
   /** With the fleet that calls go to. */
   session: Session;
-  /** That fleet is known to have the account. For the new one, that is for good. */
+  /** That fleet is known to have the account. For the new one, only a rollback ends that. */
   #isLocated = false;
   /** The version of the record that it has parked, in the old fleet and in the new. The second may be too low. */
   copied?: [number, number];
@@ -103,6 +104,7 @@ export class Moving {
       const place = await this.#locateOnAnyBudget(signal);
       if (this.session === this.next) {
         const outcome = await here();
+        if (place.is === "new" && (await this.#isUndone(outcome, signal))) continue;
         // That fleet cannot know that the old one has no record either.
         return place.is === "between" && outcome.result === "invalid" ? { result: "no_account" } : outcome;
       }
@@ -110,6 +112,14 @@ export class Moving {
       if (!(place.is === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
     }
     throw new Stop("overtaken");
+  }
+
+  /** Whether this outcome is due to a rollback that has undone the arrival. If so, the next look finishes the move again. */
+  async #isUndone(outcome: Outcome, signal?: AbortSignal): Promise<boolean> {
+    if (outcome.result !== "no_account" && !awaitsAMove(outcome)) return false;
+    const said = await during(this.#call(signal), (call) => this.#ask(this.next, call)).catch(toFailure);
+    this.#isLocated = !("is" in said && said.is === "vacant");
+    return !this.#isLocated;
   }
 
   /** For when the old fleet does not serve. The account may have moved since that was last heard. */
@@ -185,25 +195,32 @@ export class Moving {
 
   /** The call's outcome is true whether or not this gets through. */
   async #tryToCarryANotice(signal?: AbortSignal): Promise<void> {
-    await during(this.#call(signal, NOTICE_MS), async ({ signal }) =>
-      this.#carryTheNoticeIn(await this.#answerTo(this.old, { step: "ask" }, signal), signal),
-    ).catch(toFailure);
+    const call = this.#call(signal, NOTICE_MS);
+    await during(call, () => this.#carryANotice(call.signal)).catch(toFailure);
   }
 
-  async #carryTheNoticeIn(answer: Answer, signal?: AbortSignal): Promise<void> {
-    const old = heard(answer);
-    if (old.is === "stayed")
-      await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal);
+  async #carryANotice(signal: AbortSignal): Promise<void> {
+    const old = await this.#step(this.old, { step: "ask" }, signal);
+    if (old.is !== "stayed") return;
+    const told = await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal);
+    // A copy that is known by its record's name gives way only to an identity.
+    const identity = told.is === "vacant" && told.version > 0 && (await this.#identify(NO_COPY, signal));
+    if (identity) await this.#offer(identity, undefined, signal);
   }
 
-  /** Ends any copy from before this version, at which the old fleet has been heard to have the record. */
-  async #clearTheWay(version: number, signal?: AbortSignal): Promise<void> {
-    const answer = await this.#answerTo(this.old, { step: "ask" }, signal);
-    if (!objects(answer, "malformed")) return this.#carryTheNoticeIn(answer, signal);
-    // A fleet of 0.2.0 signs no notice.
-    if (this.next.credentials.scope?.includes("delete") === false) throw invalid(IN_THE_WAY);
-    const notice = join(1, varint(version), new Uint8Array(64));
-    await this.#step(this.next, { step: "tell", from: this.from, notice }, signal);
+  /** Gives none if the name has left, or is locked. */
+  async #identify(copy: Uint8Array, signal?: AbortSignal): Promise<Identity | undefined> {
+    const old = await this.#step(this.old, { step: "identify", copy }, signal);
+    return old.is === "identified" ? old.identity : undefined;
+  }
+
+  /** If another record's copy is in the way, it fetches the old fleet's word on that, and offers once more. */
+  async #offer(identity: Identity, copy?: Copy, signal?: AbortSignal): Promise<Heard> {
+    const offer = (identity: Identity) =>
+      this.#step(this.next, { step: "offer", from: this.from, identity, copy }, signal);
+    const first = await offer(identity);
+    const later = first.is === "in_the_way" && (await this.#identify(first.copy, signal));
+    return later && equalBytes(later.record, identity.record) ? offer(later) : first;
   }
 
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
@@ -213,19 +230,27 @@ export class Moving {
       // Only the old fleet knows whether a token with no scope may leave. No account has this version.
       const trial: Move = { step: "leave", version: 0xffff, to: destination(this.next.owner.fleet) };
       if (!this.old.credentials.scope) await this.#step(this.old, trial, signal);
-      const found = await this.#callTheOld(recover, true, signal);
-      if (found.result !== "key" && !isGone(found)) return found;
-      const leave =
-        found.result === "key" &&
-        (await this.#park(password, found.key, place.version, signal).finally(() => found.key.fill(0)));
-      try {
-        const old = leave ? await this.#step(this.old, leave, signal) : undefined;
-        if (old?.is === "left") await this.#arrive(old.voucher, signal);
-        const now = await this.#locate(signal);
-        if (now.is === "old") throw now.version === place.version ? invalid(TAKEN) : new Stop("overtaken");
-      } catch (stop) {
-        if (!leave) throw stop;
-        return inDoubt(toFailure(stop));
+      const identity = await this.#identify(NO_COPY, signal);
+      if (!identity) await this.#locate(signal);
+      else {
+        const found = await this.#callTheOld(recover, true, signal);
+        if (found.result !== "key" && !isGone(found)) return found;
+        const offered =
+          found.result === "key"
+            ? await this.#park(password, found.key, identity, signal).finally(() => found.key.fill(0))
+            : { is: "vacant" };
+        const leave = "step" in offered && offered;
+        try {
+          const old = leave ? await this.#step(this.old, leave, signal) : undefined;
+          if (old?.is === "left") await this.#arrive(old.voucher, signal);
+          const now = await this.#locate(signal);
+          const isOvertaken = "step" in offered || offered.is === "in_the_way";
+          if (now.is === "old")
+            throw now.version === identity.version && !isOvertaken ? invalid(TAKEN) : new Stop("overtaken");
+        } catch (stop) {
+          if (!leave) throw stop;
+          return inDoubt(toFailure(stop));
+        }
       }
     }
     return inDoubt(await this.route("status", status, signal).catch(toFailure));
@@ -239,23 +264,21 @@ export class Moving {
   }
 
   /**
-   * The old fleet was at `version` before it gave this key for this password. If it still is when the account leaves,
-   * then no write came between, and the parked record is a true copy. Gives that step, if it has parked one.
+   * The old fleet had the record with this identity before it gave this key for this password. If it still has when the
+   * account leaves, then nothing came between, and the parked record is a true copy. Gives that step, or else what it heard.
    */
   async #park(
     password: string,
     key: Uint8Array,
-    version: number,
+    identity: Identity,
     signal?: AbortSignal,
-  ): Promise<Move | undefined> {
+  ): Promise<Move | { is: Heard["is"] }> {
     if (normalised(password, "folded") === "") throw invalid(UNSPELLABLE);
-    const { old, next, from } = this;
+    const [{ old, next }, { version }] = [this, identity];
     const id = parkingId(key, next.owner, version);
     const record = (await this.#stretch(password, signal)).record(key, next.owner);
-    const park = () => this.#step(next, { step: "park", id, from, version, record }, signal);
+    const park = () => this.#offer(identity, { id, record }, signal);
     let { is } = await park();
-    // A copy of an earlier key may be in the way.
-    if (is === "vacant") ({ is } = await this.#clearTheWay(version, signal).then(park));
     // Earlier copies have taken versions. One that is heard while this copy is parked is no later than its own.
     const asks = is === "parked" && old.memory.typos.size > 0;
     const said = asks && (await this.#step(next, { step: "ask" }, signal).catch(toFailure));
@@ -265,10 +288,11 @@ export class Moving {
       if ("result" in again) throw new Stop(inDoubt(again) as Failure);
       is = again.is;
     }
-    if (is !== "parked") return undefined;
+    if (is === "early") throw new Stop(toFailure(new Stop("not_yet"), true));
+    if (is !== "parked") return { is };
     this.copied = [version, parkedAs];
     const [to, secret] = [destination(next.owner.fleet, id), resetSecret(key, old.owner)];
-    return { step: "leave", version, to, secret };
+    return { step: "leave_as", identity, to, secret };
   }
 
   #stretch(password: string, signal?: AbortSignal): Promise<Secrets> {
@@ -352,7 +376,8 @@ export class Moving {
     const { tickets, courier, credentials, owner } = session;
     let isInDoubt = false;
     // The other steps only finish what an earlier call began.
-    const leaving = () => void (isInDoubt = move.step === "park" || move.step === "leave");
+    const leaving = () =>
+      void (isInDoubt = move.step === "offer" ? !!move.copy : move.step.startsWith("leave"));
     return during(this.#call(signal), async (call) => {
       for (let agains = 0; ; agains++) {
         const opened = await tickets.open("move", credentials, call);
@@ -380,11 +405,10 @@ function heard(answer: Answer): Heard {
   if (answer.kind === "whereabouts") return answer.whereabouts;
   if (answer.kind === "locked") return { is: "locked" };
   if (answer.kind === "denied") throw new Stop(denied(answer.denial));
-  if (answer.kind === "invalid") throw new Stop(objected(answer.objection));
+  if (answer.kind === "invalid")
+    throw answer.objection === "malformed" ? invalid(OUTDATED) : new Stop(objected(answer.objection));
   throw new Stop(answer.kind === "allowance_spent" ? answer.kind : "false_fleet");
 }
-
-const objects = (answer: Answer, why: Objection) => answer.kind === "invalid" && answer.objection === why;
 
 /** The old fleet has no record, and has counted nothing for this call. */
 export const isGone = (outcome: Outcome): boolean => outcome.result === "no_account" || hasMoved(outcome);

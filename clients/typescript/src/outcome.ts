@@ -107,6 +107,9 @@ export const isOtherPepper = (outcome: Outcome): boolean =>
 export const hasMoved = (outcome: Outcome): boolean =>
   outcome.result === "invalid" && outcome.reason === OBJECTIONS.moved;
 
+export const awaitsAMove = (outcome: Outcome): boolean =>
+  outcome.result === "invalid" && outcome.reason === OBJECTIONS.parked;
+
 export const isOutOfScope = (outcome: Outcome): boolean =>
   outcome.result === "denied" && outcome.reason === DENIALS.out_of_scope;
 

@@ -17,7 +17,7 @@ use hushvault_link::{self as link, ToBox};
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{Envelope, MAX_CALL, Ticket};
 use hushvault_protocol::exchange::Offset;
-use hushvault_protocol::moving::{Destination, Move, Notice, Voucher};
+use hushvault_protocol::moving::{Destination, Identity, Move, Notice, RecordName, Voucher};
 use hushvault_protocol::reset::{ResetId, ResetSecret};
 use hushvault_protocol::wire::{Aim, Finish, Link, Purpose, Reset, Try};
 
@@ -98,7 +98,7 @@ const OVERTAKEN: u8 = 4;
 const MOVERS: [u8; 2] = [5, ENROLLED + 1];
 
 /// Every step, with the predecessor's true signatures.
-fn moves(number: u8) -> [Finish; 6] {
+fn moves(number: u8) -> [Finish; 8] {
     let (account, from, id) = (phone::account(number), predecessor(), EnrollmentId([1; 16]));
     let to = Destination::new(&KEYS.fleet(), Some(&id));
     let sign = |digest: [u8; 32]| NumberedChip::new(OLD_ROOT).sign(&digest).0;
@@ -112,7 +112,13 @@ fn moves(number: u8) -> [Finish; 6] {
         signature: sign(Notice::digest(&from.fleet, &account, None)),
     };
     let (version, record, secret) = (1, phone::record(number), None);
-    let tell = |notice| Move::Tell { from, notice };
+    let mut identity = Identity {
+        version,
+        record: RecordName([1; _]),
+        copy: RecordName::NONE,
+        signature: [0; _],
+    };
+    identity.signature = sign(identity.digest(&from.fleet, &account));
     [
         Move::Park {
             id,
@@ -121,14 +127,25 @@ fn moves(number: u8) -> [Finish; 6] {
             record,
         },
         Move::Ask,
-        tell(Notice::unsigned(version)),
+        Move::Offer {
+            from,
+            identity,
+            copy: Some((id, phone::record(number))),
+        },
+        Move::Identify(identity.record),
+        Move::LeaveAs {
+            version,
+            record: identity.record,
+            to,
+            secret: ResetSecret::new([1; _]),
+        },
         Move::Arrive { from, voucher },
         Move::Leave {
             version,
             to,
             secret,
         },
-        tell(lock),
+        Move::Tell { from, notice: lock },
     ]
     .map(|step| Finish::Move(account.clone(), step))
 }

@@ -81,10 +81,19 @@ impl Scope {
                 return false;
             }
             // No box can check where to, and a name that has left is beyond deletion.
-            Finish::Move(_, Move::Leave { .. }) => MOVE,
-            Finish::Move(_, Move::Park { .. }) => return self.may_move_in(),
+            Finish::Move(_, Move::Leave { .. } | Move::LeaveAs { .. }) => MOVE,
+            Finish::Move(_, Move::Park { .. } | Move::Offer { copy: Some(_), .. }) => {
+                return self.may_move_in();
+            }
             // Any call finishes a move that was cut off. What comes with no record is weighed with `may_lock`.
-            Finish::Move(_, Move::Arrive { .. } | Move::Ask | Move::Tell { .. }) => return true,
+            Finish::Move(
+                _,
+                Move::Arrive { .. }
+                | Move::Ask
+                | Move::Tell { .. }
+                | Move::Identify(_)
+                | Move::Offer { .. },
+            ) => return true,
         })
     }
 

@@ -17,8 +17,11 @@ const PURPOSES = [
 ] as const;
 // Only older apps send a memo or a try after one, and hear `retyped`.
 const FINISHES = ["try", "enroll", "reset", "delete", "move", "memo", "try_after", "anchored_try"] as const;
-const STEPS = ["park", "leave", "arrive", "ask", "tell"] as const;
-const WHEREABOUTS = ["vacant", "here", "parked", "left", "arrived", "stayed"] as const;
+const STEPS = ["park", "leave", "arrive", "ask", "tell", "identify", "offer", "leave_as"] as const;
+// prettier-ignore
+const WHEREABOUTS = [
+  "vacant", "here", "parked", "left", "arrived", "stayed", "identified", "in_the_way", "early",
+] as const;
 const AIMS = ["recover", "change", "erase", "recover_again"] as const;
 // prettier-ignore
 const ANSWERS = [
@@ -68,18 +71,26 @@ export type Finish =
 
 /** `from` is the predecessor's id and root. */
 export type Move =
-  | { step: "park"; id: Uint8Array; from: Uint8Array; version: number; record: NewRecord }
-  | { step: "leave"; version: number; to: Uint8Array; secret?: Uint8Array }
+  | { step: "leave"; version: number; to: Uint8Array }
   | { step: "arrive"; from: Uint8Array; voucher: Uint8Array }
   | { step: "ask" }
-  | { step: "tell"; from: Uint8Array; notice: Uint8Array };
+  | { step: "tell"; from: Uint8Array; notice: Uint8Array }
+  | { step: "identify"; copy: Uint8Array }
+  | { step: "offer"; from: Uint8Array; identity: Identity; copy?: Copy }
+  | { step: "leave_as"; identity: Identity; to: Uint8Array; secret: Uint8Array };
+
+/** The old fleet's name for its record. `rest` is a copy's name, and the signature. */
+export type Identity = { version: number; record: Uint8Array; rest: Uint8Array };
+export type Copy = { id: Uint8Array; record: NewRecord };
 
 export type Whereabouts =
   | { is: "vacant"; version: number }
   | { is: "here"; version: number }
   | { is: "left"; voucher: Uint8Array }
   | { is: "stayed"; notice: Uint8Array; version?: number }
-  | { is: "parked" | "arrived" };
+  | { is: "identified"; identity: Identity }
+  | { is: "in_the_way"; copy: Uint8Array }
+  | { is: "parked" | "arrived" | "early" };
 
 export type Ticket = { sealed: Uint8Array; key: Uint8Array };
 
@@ -130,16 +141,23 @@ function fieldsOf(finish: Finish): Uint8Array[] {
 
 function fieldsOfMove(move: Move): Uint8Array[] {
   switch (move.step) {
-    case "park":
-      return [move.id, move.from, varint(move.version), encodeRecord(move.record)];
     case "leave":
-      return [varint(move.version), move.to, move.secret ? join(1, move.secret) : join(0)];
+      return [varint(move.version), move.to, join(0)];
     case "arrive":
       return [move.from, move.voucher];
     case "ask":
       return [];
     case "tell":
       return [move.from, move.notice];
+    case "identify":
+      return [move.copy];
+    case "offer": {
+      const { from, identity, copy } = move;
+      const offered = copy ? join(1, copy.id, encodeRecord(copy.record)) : join(0);
+      return [from, varint(identity.version), identity.record, identity.rest, offered];
+    }
+    case "leave_as":
+      return [varint(move.identity.version), move.identity.record, move.to, move.secret];
   }
 }
 
@@ -213,5 +231,8 @@ function readWhereabouts(reader: Reader): Whereabouts {
       notice: join(version === undefined ? 0 : join(1, varint(version)), reader.bytes(64)),
     };
   }
+  if (is === "identified")
+    return { is, identity: { version: reader.varint(), record: reader.bytes(16), rest: reader.bytes(80) } };
+  if (is === "in_the_way") return { is, copy: reader.bytes(16) };
   return is === "left" ? { is, voucher: reader.bytes(81) } : { is };
 }

@@ -3,7 +3,10 @@
 //! Two phones move one account, and either may stop for good at any step. Whatever they have sent may be delivered at any
 //! later time. Meanwhile the owner changes the password or the key, and an attacker with tokens guesses at both fleets.
 
-use std::collections::HashSet;
+mod rollbacks;
+
+use std::collections::{HashSet, VecDeque};
+use std::hash::Hash;
 
 const GUESSES: u8 = 3;
 const LAST_VERSION: u8 = 3;
@@ -162,20 +165,20 @@ impl World {
     }
 }
 
-fn explore(bug: Option<Bug>) -> Result<HashSet<World>, &'static str> {
-    let (mut seen, mut next) = (HashSet::new(), vec![World::default()]);
-    while let Some(world) = next.pop() {
-        if seen.insert(world) {
-            world.check()?;
-            next.extend(world.successors(bug));
-        }
+/// Every world that follows from the first, unless one of them is at fault.
+fn explore<W: Copy + Default + Eq + Hash>(
+    successors: impl Fn(W) -> Result<Vec<W>, &'static str>,
+) -> Result<HashSet<W>, &'static str> {
+    let (mut seen, mut next) = (HashSet::new(), VecDeque::from([W::default()]));
+    while let Some(world) = next.pop_front() {
+        next.extend(successors(world)?.into_iter().filter(|it| seen.insert(*it)));
     }
     Ok(seen)
 }
 
 #[test]
 fn no_interleaving_of_a_move_loses_a_record_or_changes_the_count() {
-    let worlds = explore(None).unwrap();
+    let worlds = explore(|it: World| it.check().map(|()| it.successors(None))).unwrap();
     println!("{} states", worlds.len());
     for carried in 0..GUESSES {
         let ends_locked = |it: &World| it.tallied == carried && it.arrived == Some(GUESSES);
@@ -202,7 +205,7 @@ fn each_rule_of_a_move_is_needed() {
             &["a guess too many", "a false count"],
         ),
     ] {
-        let found = explore(Some(bug)).err();
+        let found = explore(|it: World| it.check().map(|()| it.successors(Some(bug)))).err();
         assert!(
             found.is_some_and(|it| harm.contains(&it)),
             "{bug:?}: {found:?}"

@@ -86,10 +86,9 @@ impl Rig {
     }
 
     /// Two like `five`. They take one turn, or two tests could each hold half of theirs.
-    pub async fn two() -> (Self, Self) {
+    pub async fn two(tpms: bool) -> (Self, Self) {
         let mut both = turn(10).await;
-        let start =
-            |turn| Self::start_in(turn, Hosts::Sound, 1, 20, ON_TPMS, TempDir::new().unwrap());
+        let start = |turn| Self::start_in(turn, Hosts::Sound, 1, 20, tpms, TempDir::new().unwrap());
         tokio::join!(start(both.split(0).unwrap()), start(both))
     }
 

@@ -2,7 +2,8 @@
 
 mod doubts;
 mod erasures;
-mod forgeries;
+pub mod forgeries;
+mod rollbacks;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -19,7 +20,6 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use crate::by_hand::relay;
-use crate::chips::Copied;
 use crate::rig::*;
 
 pub struct Fleets {
@@ -28,8 +28,9 @@ pub struct Fleets {
 }
 
 impl Fleets {
+    /// On stand-ins, where a move takes one call. `hostile/tpm/moves.rs` has those on TPMs.
     pub async fn start() -> Self {
-        let (old, new) = Rig::two().await;
+        let (old, new) = Rig::two(false).await;
         Self { old, new }
     }
 
@@ -399,55 +400,6 @@ async fn an_old_app_that_was_prepared_before_a_move_hears_that_the_account_has_m
             "{outcome}"
         );
     }
-}
-
-/// See journal/bugs/successor-is-rolled-back.md.
-#[tokio::test]
-#[ignore = "slow"]
-#[should_panic(expected = "known issue")]
-async fn a_key_outlives_a_rollback_of_the_successor_to_before_its_move() {
-    let fleets @ Fleets { old, new } = &Fleets::start().await;
-    let stop = || futures_util::future::join_all(new.boxes().iter().map(|it| it.stop()));
-    let reopen = async || {
-        new.boxes().iter().for_each(|it| it.restart().unwrap());
-        new.reopen().await.unwrap();
-        new.all_seated().await;
-    };
-    old.people().enroll(0..1);
-    stop().await;
-    let machines = new.boxes().iter().map(|it| {
-        (
-            it,
-            it.image().unwrap(),
-            Copied::chip(new.folder(), it.number),
-        )
-    });
-    let machines = Vec::from_iter(machines);
-    reopen().await;
-    assert_is(
-        fleets.phone(0).move_to_successor(typed(0)).await,
-        "active",
-        10,
-    );
-    stop().await;
-    for (one, disk, chip) in machines {
-        one.restore(&disk).unwrap();
-        chip.put(new.folder(), one.number);
-    }
-    reopen().await;
-    let outcome = fleets.phone(0).recover(typed(0)).await;
-    assert!(["key", "invalid"].contains(&outcome.name()), "{outcome}");
-    // A kept copy is all that it lacks.
-    forgeries::park_a_copy(fleets).await;
-    assert_eq!(
-        fleets.phone(0).recover(typed(0)).await.to_json(),
-        key_answer(0, 10)
-    );
-    assert_eq!(
-        outcome.name(),
-        "key",
-        "known issue: the old fleet has erased its record"
-    );
 }
 
 #[tokio::test]

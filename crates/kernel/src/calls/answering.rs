@@ -49,6 +49,7 @@ pub(super) enum Waiting {
     Whereabouts(AccountId),
 }
 
+#[allow(clippy::large_enum_variant, reason = "it lives only for one batch")]
 enum Answered {
     Step(Step),
     /// It is to open an exchange. Those of a batch share their curve operations.
@@ -160,7 +161,7 @@ impl Asked {
                 moving::vouch(&line.keys, &name, to, guesses_left)
             }
             (Waiting::Whereabouts(name), Decision::Stayed(version)) => {
-                moving::give_notice(&line.keys, &name, version)
+                moving::give_notice(&line, &name, version, &operation)
             }
             (_, Decision::Answer(answer)) => answer,
             (waiting, Decision::Unread) => {

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use crate::governance::order::OrderId;
 use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes_gcm_siv::AeadInOut;
 use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{FleetKey, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Proof, Share};
-use hushvault_protocol::moving::Predecessor;
+use hushvault_protocol::moving::{Predecessor, RecordName};
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::symmetric::Aes256GcmSiv;
 use hushvault_protocol::wire::NewRecord;
@@ -282,6 +283,24 @@ impl Keys {
         let mut hasher = blake3::Hasher::new_keyed(&self.typings);
         hasher.update(&account.0).update(&version.to_le_bytes());
         Proof::new(hasher.update(typing.expose()).finalize().into())
+    }
+
+    /// Within one opening of the vault, a version stands for one record.
+    pub(crate) fn record_name(
+        &self,
+        account: AccountHash,
+        ballot: OrderId,
+        version: Version,
+    ) -> RecordName {
+        let half = |half: u8| {
+            self.name(
+                account,
+                &crate::base::encode(&("record", ballot, version, half)),
+            )
+            .0
+        };
+        let halves = [0, 1].map(half);
+        RecordName(std::array::from_fn(|at| halves.as_flattened()[at]))
     }
 
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::Ledger;
 use super::head::{Fact, Head};
 use super::lanes::LaneHead;
-use super::moves::{Step, Transit};
+use super::moves::Step;
 use super::rule::PARDONS;
 use super::tallies::Tallies;
 use super::versions::DELETED;
@@ -99,7 +99,7 @@ impl Totals {
                 self.spend(Budget::Allowance, tries.into());
             }
             Fact::Emptied => self.records = self.records.saturating_sub(1),
-            Fact::Moved(Transit::Parked(..)) => self.parked += 1,
+            Fact::Moved(it) if it.parking().is_some() => self.parked += 1,
             Fact::Unparked => self.parked = self.parked.saturating_sub(1),
             Fact::Deleted | Fact::Evicted => self.spend(Budget::Deletions, 1),
             _ => {}

@@ -142,7 +142,9 @@ impl Command {
         let (account, successor) = match self {
             Self::Enroll(it) | Self::EnrollIn(_, it) => return Some((it.account, &it.record)),
             Self::Move(it)
-                if let Step::Park(_, record) | Step::ParkAgain(_, record, _) = &it.step =>
+                if let Step::Park(_, record)
+                | Step::ParkAgain(_, record, _)
+                | Step::ParkNamed(_, record, _) = &it.step =>
             {
                 return Some((it.account, record));
             }

@@ -16,6 +16,7 @@ use super::rulings::Ruling;
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
 use crate::base::tuning::{FEED_BYTES, FEED_PAGE_EVENTS};
+use crate::governance::formats::AFTER_0_3_0;
 use crate::governance::keys::{AccountHash, Keys, TryId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +90,7 @@ impl Feed {
     }
 
     /// All but the writes that take three steps, which are in [`super::untold`].
-    pub(super) fn note_facts(&mut self, head: &Head) {
+    pub(super) fn note_facts(&mut self, head: &Head, format: u16) {
         let kinds = head.learnt.iter().filter_map(|fact| match fact {
             Fact::Enrolled | Fact::Moved(_) if head.in_force().is_ok() => Some(Kind::Enrolled),
             Fact::Reserved if head.has_inherited_a_lock() => Some(Kind::Locked),
@@ -98,7 +99,8 @@ impl Feed {
             }
             Fact::Wrong(_) => Some(Kind::Wrong),
             Fact::Locked => Some(Kind::Locked),
-            Fact::Evicted => Some(Kind::Erased),
+            // A copy was never reported as enrolled, and its key may be alive.
+            Fact::Evicted if format < AFTER_0_3_0 => Some(Kind::Erased),
             _ => None,
         });
         kinds.for_each(|kind| self.note(head, kind));

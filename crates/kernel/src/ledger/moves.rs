@@ -23,15 +23,28 @@ use super::tallies::Tallied;
 use super::{Committed, Ledger};
 use crate::base::LOGS;
 use crate::governance::budget::Budget;
-use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::governance::keys::{AccountHash, Lineage, TryId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Transit {
-    /// The stored record is not in force.
+    /// The stored record is not in force. It was parked before format 7, and no rollback undoes a switch of format.
     Parked(Parking),
     Left(Destination),
     Arrived(Lineage),
+    /// As `Parked`, in the entry with this index.
+    ParkedAt(Parking, u64),
+    /// Likewise, and the record's enrollment id is its predecessor's name for it. No word of a version ends it.
+    Named(Parking, u64),
+}
+
+impl Transit {
+    pub fn parking(self) -> Option<Parking> {
+        match self {
+            Self::Parked(it) | Self::ParkedAt(it, _) | Self::Named(it, _) => Some(it),
+            Self::Left(_) | Self::Arrived(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,8 +85,12 @@ pub(crate) enum Step {
         from: Lineage,
         below: Option<Version>,
     },
-    /// Replaces the copy that waits for the same voucher, if the name is still vacant at this version.
+    /// Only release 0.3.0 proposes it. It replaces the copy for the same voucher, if the name is still at this version.
     ParkAgain(Parking, Box<Sealed>, Version),
+    /// From format 7 on. Its proposer has checked an identity. It replaces the copy that is parked at this version, if any.
+    ParkNamed(Parking, Box<Sealed>, Option<Version>),
+    /// Likewise, and nothing takes that copy's place.
+    DiscardAt(Version),
 }
 
 impl Step {
@@ -107,8 +124,9 @@ impl Ledger {
             return;
         }
         let may_cost = self.ends_a_name(&it.step) && !head.has_left();
+        let now = (self.in_force.format >= AFTER_0_3_0).then_some(self.through());
         self.with_head(head, proposed, |head, budgets| {
-            head.take_step(budgets, it, proposed.is_some())
+            head.take_step(budgets, it, proposed.is_some(), now)
         });
         (self.standing.totals).spend(Budget::Deletions, (may_cost && head.has_left()).into());
     }
@@ -116,21 +134,32 @@ impl Ledger {
 
 impl Head {
     pub fn is_parked(&self) -> bool {
-        matches!(self.transit, Some(Transit::Parked(..)))
+        self.parking().is_some()
+    }
+
+    pub fn parking(&self) -> Option<Parking> {
+        self.transit?.parking()
+    }
+
+    pub fn has_a_named_copy(&self) -> bool {
+        matches!(self.transit, Some(Transit::Named(..)))
     }
 
     /// Whether the step would evict a record that is parked for a predecessor which its phone has not asked.
     pub fn is_parked_against(&self, step: &Step) -> bool {
         let asked = match *step {
-            Step::Park(new, _) | Step::ParkAgain(new, ..) => Some(new.voucher.0),
+            Step::Park(new, _) | Step::ParkAgain(new, ..) | Step::ParkNamed(new, ..) => {
+                Some(new.voucher.0)
+            }
             Step::Arrive {
                 record: Some(_), ..
             }
-            | Step::Discard { .. } => return false,
+            | Step::Discard { .. }
+            | Step::DiscardAt(_) => return false,
             Step::Arrive { from, .. } => Some(from),
             Step::Leave { .. } => None,
         };
-        matches!(self.transit, Some(Transit::Parked(it)) if Some(it.voucher.0) != asked)
+        self.parking().is_some_and(|it| Some(it.voucher.0) != asked)
     }
 
     pub fn has_left(&self) -> bool {
@@ -151,7 +180,7 @@ impl Head {
         match self.transit? {
             Transit::Arrived(from) => Some(from),
             Transit::Left(to) => locker(to),
-            Transit::Parked(_) => None,
+            Transit::Parked(_) | Transit::ParkedAt(..) | Transit::Named(..) => None,
         }
     }
 
@@ -175,13 +204,17 @@ impl Head {
                     from,
                     ..
                 },
-                transit,
-            ) => {
-                matches!(transit, Some(Transit::Parked(parked)) if parked.voucher == (*from, *to))
+                _,
+            ) => self.parking().is_some_and(|it| it.voucher == (*from, *to)),
+            // That version may be of a history that the old fleet has abandoned.
+            (Step::Discard { below: Some(_), .. } | Step::Park(..), Some(Transit::Named(..))) => {
+                false
             }
-            (Step::Discard { from, below }, transit) => {
-                matches!(transit, Some(Transit::Parked(it))
-                    if it.voucher.0 == *from && below.is_none_or(|below| it.version < below))
+            (Step::Discard { from, below }, _) => self.parking().is_some_and(|it| {
+                it.voucher.0 == *from && below.is_none_or(|below| it.version < below)
+            }),
+            (Step::DiscardAt(over) | Step::ParkNamed(_, _, Some(over)), _) => {
+                self.is_parked() && self.vacant_version() == *over
             }
             _ if self.is_parked() && !may_evict || self.is_parked_against(step) => false,
             (
@@ -195,12 +228,13 @@ impl Head {
             },
             (_, Some(Transit::Arrived(_))) => false,
             // A copy that comes late must not evict a newer one, for which the old fleet may have erased its own.
-            (Step::Park(new, _), Some(Transit::Parked(old))) => {
+            (Step::Park(new, _), Some(Transit::Parked(old) | Transit::ParkedAt(old, _))) => {
                 new.voucher != old.voucher && new.version >= old.version
             }
             (Step::ParkAgain(new, _, over), transit) => {
                 transit == Some(Transit::Parked(*new)) && self.vacant_version() == *over
             }
+            (Step::ParkNamed(..), _) => is_vacant && !self.is_parked(),
             (Step::Park(..) | Step::Arrive { .. }, _) => is_vacant,
         }
     }
@@ -223,16 +257,22 @@ impl Head {
         }
     }
 
-    fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool) {
+    fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool, now: Option<u64>) {
         if !self.is_due(&it.step, it.may_evict) || !self.can_take(budgets, &it.step) {
             return;
         }
         let transit = match it.step {
-            Step::Park(..) | Step::ParkAgain(..) if !opens => return,
-            Step::Discard { .. } => return self.learn(Fact::Evicted),
+            Step::Park(..) | Step::ParkAgain(..) | Step::ParkNamed(..) if !opens => return,
+            Step::Discard { .. } | Step::DiscardAt(_) => return self.learn(Fact::Evicted),
             Step::Park(parking, _) | Step::ParkAgain(parking, ..) => {
                 self.occupy(Fact::Enrolled);
-                Transit::Parked(parking)
+                now.map_or(Transit::Parked(parking), |now| {
+                    Transit::ParkedAt(parking, now)
+                })
+            }
+            Step::ParkNamed(parking, ..) => {
+                self.occupy(Fact::Enrolled);
+                Transit::Named(parking, self.now.index)
             }
             Step::Leave { to, enrollment, .. } => {
                 match enrollment {

@@ -54,7 +54,7 @@ impl Ledger {
 
     /// Comes after each command that has changed this head, and before that is stored.
     pub(super) fn tell_of(&mut self, head: &mut Head) {
-        self.feed.note_facts(head);
+        self.feed.note_facts(head, self.in_force.format);
         let begun = (head.learnt.iter()).fold(0, |all, fact| all | Untold::begun_by(fact).0);
         let mut told = Untold::default();
         if head.learnt.contains(&Fact::Settled) {

@@ -201,7 +201,7 @@ async fn a_try_that_went_to_a_dead_predecessor_goes_on_in_the_successor() {
 #[should_panic(expected = "known issue")]
 async fn a_key_that_is_parked_for_a_lost_fleet_enrolls_with_a_third_fleets_file() {
     let fleets = Fleets::start().await;
-    super::forgeries::park_a_copy(&fleets).await;
+    assert!(super::forgeries::park_by_version(&fleets).await);
     fleets.name(super::as_predecessor(&fleets.old), true).await;
     let onwards = Fleets {
         old: fleets.new,

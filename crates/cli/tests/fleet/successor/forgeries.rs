@@ -15,21 +15,17 @@ use hushvault_protocol::wire::{Answer, Finish, NewRecord, Objection, Purpose};
 use super::*;
 use crate::by_hand::{Link, opening};
 
-async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
-    take_with(rig, for_anything(rig), step).await
+pub async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
+    match answer_to(rig, for_anything(rig), step).await {
+        Answer::Whereabouts(whereabouts) => Ok(whereabouts),
+        Answer::Invalid(objection) => Err(objection),
+        other => panic!("{other:?}"),
+    }
 }
 
 fn for_anything(rig: &Rig) -> String {
     let service = rig.folder().account_service().unwrap().scoped(Scope::ALL);
     service.credentials(&account(0)).token
-}
-
-async fn take_with(rig: &Rig, token: String, step: Move) -> Result<Whereabouts, Objection> {
-    match answer_to(rig, token, step).await {
-        Answer::Whereabouts(whereabouts) => Ok(whereabouts),
-        Answer::Invalid(objection) => Err(objection),
-        other => panic!("{other:?}"),
-    }
 }
 
 async fn answer_to(rig: &Rig, token: String, step: Move) -> Answer {
@@ -67,15 +63,14 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         account: account(0),
     });
     let from = as_predecessor(old);
-    let park_with = |token, person, version| {
+    let park = |person, version| {
         let (key, pepper, cost) = (key_of(person), new.credentials(0).pepper, Stretching::CHEAP);
         let stretched = typed(person).stretch(&in_new.fleet, &account(0), pepper.as_ref(), cost);
         let check = Checks::new(pepper.as_ref(), &in_new).of(Spelling::Folded);
         let record = NewRecord::new(&in_new, &stretched.unwrap(), cost, check, &key);
         let id = key.parking_id(&in_new, version);
-        take_with(
+        take(
             new,
-            token,
             Move::Park {
                 id,
                 from,
@@ -84,7 +79,6 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
             },
         )
     };
-    let park = |person, version| park_with(for_anything(new), person, version);
     let leave = |person: Option<usize>, version| {
         let to = Destination::new(
             &in_new.fleet,
@@ -118,10 +112,8 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         );
     }
     assert!(matches!(tell(notice).await, Ok(Vacant(_))));
-    // With one token, a second `park` is a retry and not a later move.
-    let token = for_anything(new);
-    assert_eq!(park_with(token.clone(), 0, 1).await, Ok(Parked));
-    assert_eq!(park_with(token, 0, 1).await, Ok(Parked));
+    assert_eq!(park(0, 1).await, Ok(Parked));
+    assert_eq!(park(0, 1).await, Ok(Parked));
     assert!(matches!(park(1, 0).await, Ok(Vacant(_))));
     assert!(matches!(park(1, 9).await, Ok(Vacant(_))));
     assert!(matches!(tell(notice).await, Ok(Vacant(_))));
@@ -200,19 +192,39 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     fleets.count([0, 0, 0]).await;
 }
 
-/// As the move of person 0's first record does.
-pub async fn park_a_copy(fleets: &Fleets) {
-    let heard = park_a_copy_under(typed(0), 0, 1, fleets).await;
-    assert_eq!(heard, Whereabouts::Parked);
+/// As a released app does for person 0's first record. Says whether it may leave, or must come again later.
+pub async fn park_by_version(fleets: &Fleets) -> bool {
+    match answer_to(
+        &fleets.new,
+        for_anything(&fleets.new),
+        parking(typed(0), 0, 1, fleets),
+    )
+    .await
+    {
+        Answer::Whereabouts(Whereabouts::Parked) => true,
+        Answer::AllowanceSpent => false,
+        other => panic!("{other:?}"),
+    }
 }
 
-/// With the pepper of this person, and as a copy of this version.
 async fn park_a_copy_under(
     password: Password,
     person: usize,
     version: Version,
-    Fleets { old, new }: &Fleets,
+    fleets: &Fleets,
 ) -> Whereabouts {
+    take(&fleets.new, parking(password, person, version, fleets))
+        .await
+        .unwrap()
+}
+
+/// With the pepper of this person, and as a copy of this version.
+fn parking(
+    password: Password,
+    person: usize,
+    version: Version,
+    Fleets { old, new }: &Fleets,
+) -> Move {
     let pepper = new.credentials(person).pepper;
     let binding = Binding {
         fleet: new.folder().fleet_file().unwrap().fleet,
@@ -221,54 +233,12 @@ async fn park_a_copy_under(
     let (from, key, cost) = (as_predecessor(old), key_of(0), Stretching::CHEAP);
     let stretched = password.stretch(&binding.fleet, &account(0), pepper.as_ref(), cost);
     let check = Checks::new(pepper.as_ref(), &binding).of(Spelling::Folded);
-    let park = Move::Park {
+    Move::Park {
         id: key.parking_id(&binding, version),
         from,
         version,
         record: NewRecord::new(&binding, &stretched.unwrap(), cost, check, &key),
-    };
-    take(new, park).await.unwrap()
-}
-
-/// See journal/bugs/no-notice-from-0.2.0.md.
-#[tokio::test]
-#[ignore = "slow"]
-async fn an_unsigned_notice_ends_a_copy_only_with_a_token_that_may_delete() {
-    let fleets @ Fleets { old, new } = &Fleets::start().await;
-    park_a_copy(fleets).await;
-    let from = as_predecessor(old);
-    let notice = Notice::unsigned(2);
-    let tell = |scope, notice| {
-        let token = within(new, scope).parse::<Credentials>().unwrap().token;
-        answer_to(new, token, Move::Tell { from, notice })
-    };
-    let version = None;
-    for answer in [
-        tell("enroll recover change erase reset move", notice).await,
-        tell("delete", Notice { version, ..notice }).await,
-    ] {
-        assert!(matches!(answer, Answer::Invalid(Objection::Voucher)));
     }
-    fleets.count([0, 0, 1]).await;
-    tell("delete", notice).await;
-    fleets.count([0, 0, 0]).await;
-    assert_spent(new, Budget::Deletions, 1).await;
-}
-
-/// See journal/bugs/no-notice-from-0.2.0.md.
-#[tokio::test]
-#[ignore = "slow"]
-#[should_panic(expected = "known issue")]
-async fn a_sign_in_ends_its_outdated_copy_though_the_old_fleet_signs_no_notice() {
-    let fleets @ Fleets { old, new } = &Fleets::start().await;
-    park_a_copy(fleets).await;
-    let sign_in = within(new, "enroll recover change erase reset move");
-    let token = sign_in.parse::<Credentials>().unwrap().token;
-    let (from, notice) = (as_predecessor(old), Notice::unsigned(2));
-    let answer = answer_to(new, token, Move::Tell { from, notice }).await;
-    let is_refused = matches!(answer, Answer::Invalid(Objection::Voucher));
-    assert!(!is_refused, "known issue: a thief could send the same");
-    fleets.count([0, 0, 0]).await;
 }
 
 /// See journal/bugs/stale-copy-arrives.md. Only a rollback of the old fleet gives one version two passwords.
@@ -279,8 +249,6 @@ async fn a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_s
     fleets.old.people().enroll(0..1);
     let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
     assert_eq!(heard, Whereabouts::Parked);
-    // Tickets are dated in whole seconds.
-    tokio::time::sleep(Duration::from_secs(1)).await;
     let mut phone = fleets.phone(0);
     assert_is(phone.move_to_successor(typed(0)).await, "active", 10);
     assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
@@ -306,7 +274,6 @@ async fn no_move_leaves_for_a_copy_under_another_pepper() {
 /// See journal/bugs/copy-blocks-a-move.md. The copy is of a version that a rollback of the old fleet has undone.
 #[tokio::test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn a_copy_from_before_a_rollback_of_the_old_fleet_blocks_no_move() {
     let fleets = &Fleets::start().await;
     fleets.old.people().enroll(0..1);
@@ -315,11 +282,11 @@ async fn a_copy_from_before_a_rollback_of_the_old_fleet_blocks_no_move() {
     let mut phone = fleets.phone(0);
     let moved = phone.move_to_successor(typed(0)).await;
     assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
-    assert_eq!(moved.name(), "active", "known issue: {moved}");
+    assert_eq!(moved.name(), "active", "{moved}");
 }
 
-/// As the move of person 0's first record does.
-async fn leave_by_hand(Fleets { old, new }: &Fleets) {
+/// As a released app does for person 0's first record. Says whether it has left.
+pub async fn leave_by_version(Fleets { old, new }: &Fleets) -> bool {
     let [in_old, in_new] = [old, new].map(|it| Binding {
         fleet: it.folder().fleet_file().unwrap().fleet,
         account: account(0),
@@ -329,19 +296,19 @@ async fn leave_by_hand(Fleets { old, new }: &Fleets) {
         to: Destination::new(&in_new.fleet, Some(&key_of(0).parking_id(&in_new, 1))),
         secret: Some(key_of(0).reset_secret(&in_old)),
     };
-    assert!(matches!(take(old, leave).await, Ok(Whereabouts::Left(_))));
+    matches!(take(old, leave).await, Ok(Whereabouts::Left(_)))
 }
 
-/// See journal/bugs/stale-copy-arrives.md. The steps are those of a phone that was paused across a rollback of the old fleet.
+/// See journal/bugs/stale-copy-arrives.md. The copy is of a record that restored stand-ins have undone.
 #[tokio::test]
 #[ignore = "slow"]
 #[should_panic(expected = "known issue")]
-async fn a_move_that_began_before_a_rollback_of_the_old_fleet_undoes_no_later_change() {
+async fn an_older_apps_move_after_restored_stand_ins_undoes_no_later_change() {
     let fleets = &Fleets::start().await;
     fleets.old.people().enroll(0..1);
     let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
     assert_eq!(heard, Whereabouts::Parked);
-    leave_by_hand(fleets).await;
+    assert!(park_by_version(fleets).await && leave_by_version(fleets).await);
     let heard = fleets.phone(0).recover(typed(0)).await;
     assert_eq!(heard.name(), "key", "known issue: {heard}");
 }
@@ -354,7 +321,7 @@ async fn a_name_that_is_stranded_between_the_fleets_is_deleted_while_the_old_one
     let fleets @ Fleets { old, new } = &Fleets::start().await;
     old.people().enroll(0..1);
     fleets.name(as_predecessor(old), false).await;
-    leave_by_hand(fleets).await;
+    assert!(leave_by_version(fleets).await);
     let alone = || new.people().ask_one(with(status(0), "op", "delete"))["result"].take();
     let before = [fleets.phone(0).delete().await.name().into(), alone()];
     fleets.name(as_predecessor(old), true).await;

@@ -14,8 +14,7 @@ use super::{EVENTS_AT_ONCE, LONGEST_SLEEP, Wires};
 use crate::machine::{Effect, Errand, Event, Question, Session};
 use crate::{BadAccount, Obstacle, Outcome};
 
-const OUTDATED: &str =
-    "a fleet does not know how accounts move; upgrade both before an app names a predecessor";
+const OUTDATED: &str = "a fleet does not know how this app moves an account, so the key stays where it is; upgrade both, and switch them to their newest format";
 
 /// `None` is a locked account.
 pub type Heard = Result<Option<Whereabouts>, Outcome>;

@@ -12,11 +12,13 @@ use std::sync::Mutex;
 use std::task::Poll;
 use std::time::Duration;
 
-use hushvault_protocol::Version;
-use hushvault_protocol::moving::{Destination, Move, Notice, Predecessor, Voucher, Whereabouts};
+use hushvault_protocol::moving::{
+    Destination, Identity, Move, Predecessor, RecordName, Voucher, Whereabouts,
+};
 use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::Denial;
-use hushvault_protocol::wire::{Answer, Objection};
+use hushvault_protocol::wire::{NewRecord, Objection};
+use hushvault_protocol::{EnrollmentId, Version};
 use tokio::time::timeout;
 
 use super::doubts::Steps;
@@ -35,7 +37,6 @@ const MOST_LOOKS: usize = 3;
 
 const TAKEN: &str = "this name is taken or locked in the new fleet, so the key stays in the old one; if an abandoned move's copy has taken it, change the password and move again";
 const ASTRAY: &str = "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
-const IN_THE_WAY: &str = "the new fleet has a copy of an earlier key, so this one stays in the old fleet; upgrade that, or move with a token that may delete";
 const UNSPELLABLE: &str = "a new record cannot have this password; change it, and then move";
 const STRETCHED: &str = "a stretched password fits only one fleet; pass the typed one";
 
@@ -51,7 +52,7 @@ pub(super) struct Moving {
     wires: Wires,
     from: Predecessor,
     faces: Side,
-    /// The fleet that it faces is known to have the account. For the new one, that is for good.
+    /// The fleet that it faces is known to have the account. For the new one, only a rollback ends that.
     is_located: bool,
     /// The version of the record that it has parked, in the old fleet and in the new. The second may be too low.
     copied: Option<(Version, Version)>,
@@ -92,6 +93,9 @@ impl Account {
     ///
     /// Success is [`Outcome::Active`]. With nothing to move this is a status, and the password is not tried. If it is cut
     /// off, the key is safe: any later call, on any phone, finds it in the old fleet or finishes the move.
+    ///
+    /// A new fleet on TPMs first keeps a copy for 25 minutes. Until then this ends `Unknown`, with [`Obstacle::NotYet`],
+    /// and the old fleet goes on serving. Call it again after a later recovery.
     pub async fn move_to_successor(&mut self, password: Password) -> Outcome {
         let recover = AppRequest::Recover {
             password: password.clone().into(),
@@ -116,7 +120,7 @@ impl Account {
     }
 
     async fn move_record(&mut self, password: Password) -> Result<(), Outcome> {
-        let Place::Old(version) = self.locate_on_any_budget().await? else {
+        let Place::Old(_) = self.locate_on_any_budget().await? else {
             return Ok(());
         };
         self.check_the_credentials_of_a_move(Stake::StoredKey)?;
@@ -129,16 +133,21 @@ impl Account {
             };
             self.step(Side::Old, leave).await?;
         }
+        let Some(identity) = self.identify(RecordName::NONE).await? else {
+            return self.locate().await.map(drop);
+        };
         let recover = AppRequest::Recover {
             password: password.clone().into(),
         };
-        let may_have_parked = match self.call_the_old(recover, true).await {
-            Outcome::Key { key, .. } => self.hand_over(password, &key, version).await?,
+        let heard = match self.call_the_old(recover, true).await {
+            Outcome::Key { key, .. } => self.hand_over(password, &key, identity).await?,
             outcome if !is_gone(&outcome) => return Err(outcome),
-            _ => false,
+            _ => None,
         };
+        let may_have_parked = heard == Some(Whereabouts::Parked);
+        let is_overtaken = may_have_parked || matches!(heard, Some(Whereabouts::InTheWay(_)));
         let stop = match self.locate().await {
-            Ok(Place::Old(now)) if now == version => invalid(TAKEN),
+            Ok(Place::Old(now)) if now == identity.version && !is_overtaken => invalid(TAKEN),
             Ok(Place::Old(_)) => failure(Obstacle::Overtaken),
             Ok(_) => return Ok(()),
             Err(stop) => stop,
@@ -177,19 +186,19 @@ impl Account {
         }
     }
 
-    /// The old fleet was at `version` before it gave this key for this password. If it still is when the account
-    /// leaves, then no write came between, and the parked record is a true copy. Says whether it has parked one.
+    /// The old fleet had the record with this identity before it gave this key for this password. If it still has when
+    /// the account leaves, then nothing came between, and the parked record is a true copy. Returns what the offer heard.
     async fn hand_over(
         &mut self,
         password: Password,
         key: &BackupKey,
-        version: Version,
-    ) -> Result<bool, Outcome> {
+        identity: Identity,
+    ) -> Heard {
         if password.flaw(Spelling::Folded).is_some() {
             return Err(invalid(UNSPELLABLE));
         }
-        let secret = Some(key.reset_secret(self.side(Side::Old).binding()));
-        let (from, new) = (self.pair().from, self.side(Side::New));
+        let secret = key.reset_secret(self.side(Side::Old).binding());
+        let (version, new) = (identity.version, self.side(Side::New));
         let id = key.parking_id(new.binding(), version);
         let to = Destination::new(&new.binding().fleet, Some(&id));
         let (stretch, turns) = (
@@ -198,19 +207,9 @@ impl Account {
         );
         let stretched = self.stretcher.stretch(stretch, turns).await;
         let record = self.side(Side::New).record_to_park(&stretched, key);
-        let park = Move::Park {
-            id,
-            from,
-            version,
-            record,
-        };
+        let copy = Some((id, record));
         self.may_take_effect();
-        let mut heard = self.step(Side::New, park.clone()).await?;
-        // A copy of an earlier key may be in the way.
-        if matches!(heard, Some(Whereabouts::Vacant(_))) {
-            self.clear_the_way(version).await?;
-            heard = self.step(Side::New, park.clone()).await?;
-        }
+        let mut heard = self.offer(identity, copy.clone()).await?;
         // Earlier copies have taken versions. One that is heard while this copy is parked is no later than its own.
         let mut parked_as = 1;
         if heard == Some(Whereabouts::Parked)
@@ -218,14 +217,17 @@ impl Account {
             && let Ok(Some(Whereabouts::Stayed(notice))) = self.step(Side::New, Move::Ask).await
             && let Some(later @ 2..) = notice.version
         {
-            (parked_as, heard) = (later, self.step(Side::New, park).await.map_err(in_doubt)?);
+            (parked_as, heard) = (later, self.offer(identity, copy).await.map_err(in_doubt)?);
         }
-        if heard != Some(Whereabouts::Parked) {
-            return Ok(false);
+        match heard {
+            Some(Whereabouts::Parked) => {}
+            Some(Whereabouts::Early) => return Err(in_doubt(failure(Obstacle::NotYet))),
+            _ => return Ok(heard),
         }
         self.pair().copied = Some((version, parked_as));
-        let leave = Move::Leave {
+        let leave = Move::LeaveAs {
             version,
+            record: identity.record,
             to,
             secret,
         };
@@ -233,7 +235,7 @@ impl Account {
         if let Some(Whereabouts::Left(voucher)) = left.map_err(in_doubt)? {
             self.arrive(voucher).await.map_err(in_doubt)?;
         }
-        Ok(true)
+        Ok(heard)
     }
 
     /// Makes the call in whichever fleet has the account.
@@ -275,9 +277,12 @@ impl Account {
         for _ in 0..MOST_LOOKS {
             let place = self.locate_on_any_budget().await?;
             if place.side() == Side::New {
-                return Ok(match self.call_here(request).await {
+                return Ok(match self.call_here(request.clone()).await {
                     // That fleet cannot know that the old one has no record either.
                     Outcome::Invalid { .. } if place == Place::Between => Outcome::NoAccount,
+                    outcome if place == Place::New && self.finds_it_undone(&outcome).await => {
+                        continue;
+                    }
                     outcome => outcome,
                 });
             }
@@ -289,6 +294,18 @@ impl Account {
             }
         }
         Err(failure(Obstacle::Overtaken))
+    }
+
+    /// Whether this outcome is due to a rollback that has undone the arrival. If so, the next look finishes the move again.
+    async fn finds_it_undone(&mut self, outcome: &Outcome) -> bool {
+        if !finds_nothing(outcome, Objection::Parked) {
+            return false;
+        }
+        let question = Question::Whereabouts(self.pair().from);
+        let heard = self.put(Side::New, question).await;
+        let is_undone = matches!(heard, Ok(Some(Whereabouts::Vacant(_))));
+        self.pair().is_located = !is_undone;
+        is_undone
     }
 
     /// For when the old fleet does not serve. The account may have moved since that was last heard.
@@ -367,32 +384,52 @@ impl Account {
 
     /// The call's outcome is true whether or not this gets through.
     async fn try_to_carry_a_notice(&mut self) {
-        let carried = async {
-            let answer = self.answer_to(Side::Old, Move::Ask).await?;
-            self.carry_the_notice_in(answer).await
+        timeout(NOTICE_TIME, self.carry_a_notice()).await.ok();
+    }
+
+    async fn carry_a_notice(&mut self) -> Result<(), Outcome> {
+        let Some(Whereabouts::Stayed(notice)) = self.step(Side::Old, Move::Ask).await? else {
+            return Ok(());
         };
-        timeout(NOTICE_TIME, carried).await.ok();
-    }
-
-    async fn carry_the_notice_in(&mut self, answer: Answer) -> Result<(), Outcome> {
-        if let Some(Whereabouts::Stayed(notice)) = whereabouts_in(answer)? {
-            let from = self.pair().from;
-            self.step(Side::New, Move::Tell { from, notice }).await?;
+        let from = self.pair().from;
+        // A copy that is known by its record's name gives way only to an identity.
+        if let Some(Whereabouts::Vacant(1..)) =
+            self.step(Side::New, Move::Tell { from, notice }).await?
+            && let Some(identity) = self.identify(RecordName::NONE).await?
+        {
+            self.offer(identity, None).await?;
         }
         Ok(())
     }
 
-    /// Ends any copy from before this version, at which the old fleet has been heard to have the record.
-    async fn clear_the_way(&mut self, version: Version) -> Result<(), Outcome> {
-        match self.answer_to(Side::Old, Move::Ask).await? {
-            // A fleet of 0.2.0 signs no notice.
-            Answer::Invalid(Objection::Malformed) => {}
-            answer => return self.carry_the_notice_in(answer).await,
+    /// `None` if the name has left, or is locked.
+    async fn identify(&mut self, copy: RecordName) -> Result<Option<Identity>, Outcome> {
+        Ok(match self.step(Side::Old, Move::Identify(copy)).await? {
+            Some(Whereabouts::Identified(identity)) => Some(identity),
+            _ => None,
+        })
+    }
+
+    /// If another record's copy is in the way, it fetches the old fleet's word on that, and offers once more.
+    async fn offer(
+        &mut self,
+        identity: Identity,
+        copy: Option<(EnrollmentId, NewRecord)>,
+    ) -> Heard {
+        let from = self.pair().from;
+        let offer = |identity| Move::Offer {
+            from,
+            identity,
+            copy: copy.clone(),
+        };
+        let heard = self.step(Side::New, offer(identity)).await?;
+        if let Some(Whereabouts::InTheWay(other)) = heard
+            && let Some(later) = self.identify(other).await?
+            && later.record == identity.record
+        {
+            return self.step(Side::New, offer(later)).await;
         }
-        (self.side(Side::New).check_scope(Scope::may_delete)).map_err(|_| invalid(IN_THE_WAY))?;
-        let (from, notice) = (self.pair().from, Notice::unsigned(version));
-        self.step(Side::New, Move::Tell { from, notice }).await?;
-        Ok(())
+        Ok(heard)
     }
 
     /// Says whether there is a fleet to prepare with.
@@ -491,17 +528,17 @@ impl Account {
     }
 
     async fn step(&mut self, side: Side, step: Move) -> Heard {
-        whereabouts_in(self.answer_to(side, step).await?)
+        self.put(side, Question::Step(step.into())).await
     }
 
-    async fn answer_to(&mut self, side: Side, step: Move) -> Result<Answer, Outcome> {
+    async fn put(&mut self, side: Side, question: Question) -> Heard {
         let pair = self.moving.as_mut().expect("it has a predecessor");
         let side = match pair.faces == side {
             true => (&mut self.session, &mut self.wires),
             false => (&mut pair.session, &mut pair.wires),
         };
         let tell = Mutex::new(&mut self.tell);
-        ask(side, (self.epoch, &tell), Question::Step(step.into())).await
+        whereabouts_in(ask(side, (self.epoch, &tell), question).await?)
     }
 
     pub(in crate::driver) fn succeed(
@@ -599,8 +636,13 @@ impl Account {
 
 /// The old fleet has no record, and has counted nothing for this call.
 pub(super) fn is_gone(outcome: &Outcome) -> bool {
+    finds_nothing(outcome, Objection::Moved)
+}
+
+/// It is `no_account`, or this objection in its place.
+fn finds_nothing(outcome: &Outcome, objection: Objection) -> bool {
     match outcome {
-        Outcome::Invalid { reason } => *reason == Objection::Moved.to_string(),
+        Outcome::Invalid { reason } => *reason == objection.to_string(),
         _ => matches!(outcome, Outcome::NoAccount),
     }
 }

@@ -49,7 +49,7 @@ impl Errand {
         }
     }
 
-    /// Whether a `park` or a `leave` may have taken effect. The other steps only finish what an earlier call began.
+    /// Whether it may have parked a copy, or left. The other steps only finish what an earlier call began.
     pub fn is_in_doubt(&self) -> bool {
         self.has_sent_a_write
     }
@@ -78,7 +78,10 @@ impl Errand {
         };
         match (state.courier.handle(event, turn), &self.question) {
             (Some(Answer::Ticket(ticket)), Question::Step(step)) => {
-                self.has_sent_a_write = matches!(**step, Move::Park { .. } | Move::Leave { .. });
+                self.has_sent_a_write = matches!(
+                    **step,
+                    Move::Offer { copy: Some(_), .. } | Move::Leave { .. } | Move::LeaveAs { .. }
+                );
                 let finish = Finish::Move(state.binding.account.clone(), Move::clone(step));
                 let sealed = ticket.seal(&finish, turn.bytes());
                 (state.courier).send(sealed, Work::AtHome, state.credentials.clone(), turn);

@@ -1,19 +1,18 @@
 //! A step of a move between fleets, if it is due, and then the account's whereabouts. It begins with a barrier at home.
 
-use hushvault_protocol::moving::{Destination, Whereabouts};
+use hushvault_protocol::Version;
+use hushvault_protocol::moving::{Destination, Identity, RecordName, Whereabouts};
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::token::{Denial, Fingerprint};
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
-use hushvault_protocol::{EnrollmentId, Version};
 
 use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
-use crate::base::tuning::MOVE_RETRIES_S;
-use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::governance::keys::{Lineage, TryId};
 use crate::ledger::command::Command;
 use crate::ledger::head::Head;
-use crate::ledger::moves::{Move, Step, Transit};
+use crate::ledger::moves::{Move, Parking, Step, Transit};
 use crate::ledger::record::{Record, Sealed};
 use crate::ledger::rulings::NoRecord;
 
@@ -26,6 +25,8 @@ pub struct Moving {
     pub(crate) leaves_with_no_scope: bool,
     /// What earns a record's leaving.
     pub(crate) secret: Option<ResetSecret>,
+    /// It leaves, and its phone knows the record by more than a version.
+    pub(crate) names_the_record: bool,
     /// The predecessor that the caller's file names, unless that is this fleet.
     pub(crate) from: Option<Lineage>,
 }
@@ -34,39 +35,18 @@ pub struct Moving {
 pub(crate) enum Asked {
     #[default]
     Whereabouts,
-    Notice,
+    /// With a copy's name, it asks for an identity.
+    Notice(Option<RecordName>),
     Step(Step),
-    /// Whatever follows from a notice of this version, or of a lock. Its signature is checked, or its token may delete.
+    /// Whatever follows from a notice of this version, or of a lock. Its signature is checked.
     Heed(Option<Version>),
+    /// Likewise of an identity, with any copy of its record.
+    Offer(Box<Identity>, Option<(Parking, Box<Sealed>)>),
 }
 
-/// The ticket that a copy was parked with: its expiry, and its token. The record keeps that as its enrollment's id.
-///
-/// Two copies for one voucher can differ in their password, if the old fleet was rolled back. To compare them would test
-/// a password at no guess. So a later move's copy replaces an earlier one's, if it has the same pepper.
-#[derive(Default, PartialEq, PartialOrd)]
-pub(crate) struct Mover(u64, [u8; 6]);
-
-impl Mover {
-    pub fn id(expiry: u64, token: Fingerprint) -> EnrollmentId {
-        let mut id = (u128::from(expiry) << 48).to_be_bytes();
-        id[10..].copy_from_slice(&token.0);
-        EnrollmentId(id)
-    }
-
-    /// Release 0.2.0 kept a hash there, which is far too large for a time.
-    fn of(record: &Record) -> Self {
-        let id = record.enrollment_id.0;
-        match u128::from_be_bytes(id) >> 48 {
-            expiry if expiry < 1 << 40 => {
-                Self(expiry as u64, std::array::from_fn(|at| id[10 + at]))
-            }
-            _ => Self::default(),
-        }
-    }
-
-    fn follows(&self, other: &Self) -> bool {
-        self > other && (self.1 != other.1 || self.0 - other.0 > MOVE_RETRIES_S)
+impl From<Whereabouts> for Next {
+    fn from(whereabouts: Whereabouts) -> Self {
+        Answer::Whereabouts(whereabouts).into()
     }
 }
 
@@ -77,6 +57,10 @@ impl Moving {
         // Release 0.2.0 lets such a token leave, and an upgrade must stop no move that is under way.
         if self.leaves_with_no_scope && format >= AFTER_0_2_0 {
             return Answer::Denied(Denial::OutOfScope).into();
+        }
+        // It came while another log was in format 7 already.
+        if matches!(self.asked, Asked::Offer(..)) && format < AFTER_0_3_0 {
+            return Next::Reply(Decision::Hint(Hint::GaveUp));
         }
         let can_discard = format >= AFTER_0_2_0;
         let named = (scene.home().inheritance())
@@ -98,6 +82,12 @@ impl Moving {
         }
         let (account, mut may_evict) = (scene.account, self.may_evict || is_trusted);
         match &mut step {
+            _ if let Asked::Offer(identity, copy) = &self.asked
+                && scene.head.is_parked()
+                && let Some(next) = keeps_its_place(identity, copy.as_ref(), scene) =>
+            {
+                return next;
+            }
             Step::Leave {
                 from, enrollment, ..
             } if scene.head.in_force() == Ok(*from) => {
@@ -108,6 +98,10 @@ impl Moving {
                 if !self.secret.as_ref().is_some_and(|it| check.accepts(it)) {
                     return Answer::Invalid(Objection::OtherKey).into();
                 }
+                // Its copy may be of an abandoned record with this version, or may give way to one.
+                if !self.names_the_record && scene.home().inexact_eras().next().is_some() {
+                    return Answer::Invalid(Objection::Parked).into();
+                }
                 *enrollment = Some(scene.cx.keys.enrollment(account, id));
             }
             Step::Park(parking, record) if scene.head.is_parked() => {
@@ -116,15 +110,11 @@ impl Moving {
                 };
                 // Anyone can claim to have a later copy. Another key's must wait until a notice has ended this one.
                 may_evict &= !can_discard || parked.body.reset_check.is(&own.body.reset_check);
-                if scene.head.transit == Some(Transit::Parked(*parking)) {
-                    let is_later = can_discard && Mover::of(&own).follows(&Mover::of(&parked));
-                    // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
-                    if own.body.pepper_check != parked.body.pepper_check || is_later && !may_evict {
-                        return Answer::Whereabouts(Whereabouts::Vacant(parking.version)).into();
-                    } else if is_later {
-                        let over = scene.head.vacant_version();
-                        step = Step::ParkAgain(*parking, record.clone(), over);
-                    }
+                // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
+                if scene.head.parking() == Some(*parking)
+                    && own.body.pepper_check != parked.body.pepper_check
+                {
+                    return Whereabouts::Vacant(parking.version).into();
                 }
             }
             // Its host could hold it back until a copy is there.
@@ -168,9 +158,11 @@ impl Moving {
     /// Why the caller's file does not fit the predecessor that the custodians have named. What came or was parked before
     /// their order is served as it was, so that no key is stranded.
     fn leaves_out(&self, named: Option<Lineage>, scene: &Scene) -> Option<Objection> {
-        let (from, earlier) = match (&self.asked, scene.head.transit) {
-            (Asked::Step(Step::Park(it, _)), _) => (Some(it.voucher.0), None),
-            (_, Some(Transit::Parked(it))) => (self.from, Some(it.voucher.0)),
+        let (from, earlier) = match (&self.asked, scene.head.parking()) {
+            (Asked::Step(Step::Park(it, _)) | Asked::Offer(_, Some((it, _))), _) => {
+                (Some(it.voucher.0), None)
+            }
+            (_, Some(it)) => (self.from, Some(it.voucher.0)),
             _ => (self.from, scene.head.origin()),
         };
         match from {
@@ -183,7 +175,17 @@ impl Moving {
     /// token that could lock the name anyway.
     fn step(&self, head: &Head, can_discard: bool, may_lock: bool) -> Option<Step> {
         match self.asked {
-            Asked::Whereabouts | Asked::Notice => None,
+            Asked::Whereabouts | Asked::Notice(_) => None,
+            Asked::Offer(_, ref copy) => {
+                let over = head.is_parked().then(|| head.vacant_version());
+                match copy.clone() {
+                    Some((parking, record)) => Some(Step::ParkNamed(parking, record, over)),
+                    None if self.from == Some(head.parking()?.voucher.0) => {
+                        over.map(Step::DiscardAt)
+                    }
+                    None => None,
+                }
+            }
             Asked::Step(Step::Arrive { record: None, .. }) if !may_lock => None,
             Asked::Step(ref step) => Some(step.clone()),
             // A box of 0.2.0 knows no discard, and would take an inherited lock for a move.
@@ -199,7 +201,8 @@ impl Moving {
         }
     }
 
-    fn report(&self, Scene { head, .. }: &Scene) -> Next {
+    fn report(&self, scene: &Scene) -> Next {
+        let head = &scene.head;
         let parks = |it| matches!(self.asked, Asked::Step(Step::Park(own, _)) if own == it);
         let version = match head.in_force() {
             // Until a leaving is settled, a lane may compare, or hold a try that the count lacks.
@@ -209,30 +212,80 @@ impl Moving {
             Ok(version) => Some(version),
             Err(NoRecord::NoAccount) => Some(head.vacant_version()),
         };
-        let whereabouts = match (version, head.transit) {
-            (Some(_), Some(Transit::Left(to))) => {
+        let whereabouts = match (version, head.parking()) {
+            (Some(_), _) if let Some(Transit::Left(to)) = head.transit => {
                 return Next::Decide(Decision::Left(to, head.guesses_left()));
             }
-            _ if matches!(self.asked, Asked::Notice) => {
+            _ if matches!(self.asked, Asked::Notice(_)) => {
                 return Next::Decide(Decision::Stayed(version));
             }
             _ if self.from.is_some() && self.from == head.origin() => Whereabouts::Arrived,
             (None, _) => return Answer::Locked.into(),
-            (_, Some(Transit::Parked(parking))) if parks(parking) => Whereabouts::Parked,
-            (_, Some(Transit::Parked(it))) if self.from == Some(it.voucher.0) => {
-                Whereabouts::Vacant(it.version)
-            }
+            (_, Some(it)) if parks(it) && has_a_lasting_copy(scene) => Whereabouts::Parked,
+            // A released app takes this, and no other answer, as a reason to come again later.
+            (_, Some(it)) if parks(it) => return Answer::AllowanceSpent.into(),
+            (_, Some(it)) if self.from == Some(it.voucher.0) => Whereabouts::Vacant(it.version),
             (Some(version), _) if head.in_force().is_ok() => Whereabouts::Here(version),
             (Some(version), _) => Whereabouts::Vacant(version),
         };
-        Answer::Whereabouts(whereabouts).into()
+        whereabouts.into()
     }
+}
+
+/// The answer to an offer, unless the copy that is parked must go.
+///
+/// An identity that names the copy is younger than it. If that is of another record, then no `LeaveAs` can take the
+/// copy's own any more.
+fn keeps_its_place(
+    identity: &Identity,
+    own: Option<&(Parking, Box<Sealed>)>,
+    scene: &Scene,
+) -> Option<Next> {
+    let (Some(parking), Some(parked)) = (scene.head.parking(), scene.home().record(&scene.stored))
+    else {
+        return Some(Next::Reply(Decision::Hint(Hint::GaveUp)));
+    };
+    let is_alike = |(own, record): &(Parking, Box<Sealed>)| {
+        record
+            .open_proposed(&scene.cx.keys, scene.account)
+            .is_some_and(|it| {
+                *own == parking
+                    && it.body.reset_check.is(&parked.body.reset_check)
+                    && it.body.pepper_check == parked.body.pepper_check
+            })
+    };
+    let name = RecordName(parked.enrollment_id.0);
+    let whereabouts = if parking.version == identity.version && !own.is_some_and(is_alike) {
+        // A `Leave` can, at this version. So only what fits the same voucher may take its place.
+        Whereabouts::Vacant(parking.version)
+    } else if scene.head.has_a_named_copy() && name == identity.record {
+        match has_a_lasting_copy(scene) {
+            true => Whereabouts::Parked,
+            false => Whereabouts::Early,
+        }
+    } else if name == identity.copy {
+        return None;
+    } else {
+        Whereabouts::InTheWay(name)
+    };
+    Some(whereabouts.into())
+}
+
+/// Whether no order can undo the parking. Stand-ins that are put back can undo anything, so waiting would not help.
+fn has_a_lasting_copy(scene: &Scene) -> bool {
+    let (Some(Transit::ParkedAt(_, index) | Transit::Named(_, index)), home) =
+        (scene.head.transit, scene.home())
+    else {
+        return true;
+    };
+    home.in_force().charter.tpm.is_none()
+        || scene.logs[home.log()].lasting.covers(index, home.tip())
 }
 
 /// Whether the name has no record here, and may have one or a count in a predecessor that still counts.
 pub(super) fn awaits_a_voucher(scene: &Scene) -> bool {
     scene.head.in_force() == Err(NoRecord::NoAccount)
-        && matches!(scene.head.transit, None | Some(Transit::Parked(_)))
+        && (scene.head.transit.is_none() || scene.head.is_parked())
         && scene.home().inheritance().is_some_and(|it| !it.is_gone)
 }
 

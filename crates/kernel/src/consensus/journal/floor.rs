@@ -8,6 +8,7 @@
 //! The time is the log's own: its leader appends an empty entry every second, and Raft begins each term with one. A box
 //! that went by its own clock could be kept out of touch, and then be shown a year in a moment.
 
+use std::collections::VecDeque;
 use std::io;
 
 use super::Edit;
@@ -16,6 +17,7 @@ use crate::base::hardware::{Advance, Chip, Marks};
 use crate::base::tuning::{EARLY_SECONDS, MAX_SECONDS_ABOVE};
 use crate::consensus::frames::{Batch, Entry};
 use crate::ledger::command::Command;
+use crate::ledger::history::Tip;
 
 /// What must be below the floor before it is acknowledged counts as this many seconds.
 const TOO_MANY: u64 = MAX_SECONDS_ABOVE + 1;
@@ -98,6 +100,36 @@ impl Floor {
     }
 }
 
+/// Tells from the log alone how much of it is below the floors of a majority, at no write to any chip.
+///
+/// It is in memory only. So for 25 minutes after its start, a box vouches for no entry of the present era.
+#[derive(Default)]
+pub(crate) struct Lasting {
+    /// The indexes of the latest empty entries, one more than can be above a floor.
+    recent: VecDeque<u64>,
+    through: u64,
+}
+
+impl Lasting {
+    /// For an empty entry that was committed in its own term. Every later leader has it, so no copy at or above a floor
+    /// that has passed it can lack it.
+    pub fn note(&mut self, index: u64, empty_entry_seconds: u64) {
+        // A ledger that is loaded again applies entries again.
+        if self.recent.back().is_none_or(|last| *last < index) {
+            self.recent.push_back(index);
+        }
+        if self.recent.len() as u64 > MAX_SECONDS_ABOVE / empty_entry_seconds + 1 {
+            self.through = self.recent.pop_front().unwrap_or(self.through);
+        }
+    }
+
+    /// Whether no order can undo the entry with this index, of a ledger with this tip.
+    pub fn covers(&self, index: u64, tip: &Tip) -> bool {
+        let earlier_eras = tip.era_ends().get(1).map_or(0, |end| end.index);
+        index <= self.through.max(earlier_eras)
+    }
+}
+
 fn amends(entry: &Entry) -> bool {
     let batches = Batch::all_in(entry).unwrap_or_default();
     let mut commands = batches.iter().flat_map(|batch| &batch.commands);
@@ -116,7 +148,6 @@ mod tests {
     use crate::fixtures::context;
     use crate::governance::amendment::{Amendment, CharterCommand, Provision};
     use crate::governance::order::Signed;
-    use crate::ledger::history::Tip;
 
     /// It keeps log 0, and its every advance takes as long as it may.
     #[derive(Default)]
@@ -250,6 +281,22 @@ mod tests {
         }
         let writes = 3653 * floors.len();
         assert!(writes < 500_000, "{writes} writes");
+    }
+
+    /// See `journal/bugs/successor-is-rolled-back.md`.
+    #[test]
+    fn what_is_called_lasting_is_on_the_floor_and_at_most_25_minutes_old() {
+        for (random, seconds) in [(0, 1), (50, 1), (0, 10), (50, 10)] {
+            let (mut floor, mut tpm) = (Floor::new(random), Tpm::default());
+            let (mut lasting, tip) = (Lasting::default(), Tip::genesis());
+            floor.empty_entry_seconds = seconds;
+            for index in 1..5000 {
+                let on_the_floor = index - tpm.write(&mut floor, 2, Vec::new());
+                (0..2).for_each(|_| lasting.note(index, seconds));
+                assert!(!lasting.covers(on_the_floor + 1, &tip));
+                assert!(lasting.covers(index.saturating_sub(25 * 60 / seconds), &tip));
+            }
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
 
 mod custody;
-mod floor;
+pub(super) mod floor;
 pub(crate) mod frames;
 pub(crate) mod salvage;
 mod survey;

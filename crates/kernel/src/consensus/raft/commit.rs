@@ -24,6 +24,7 @@ pub(crate) struct CommittedEntry {
     pub at: Position,
     /// The bytes that it takes in memory.
     pub weight: usize,
+    pub is_empty: bool,
     /// `None` if they do not parse.
     pub batches: Option<Vec<Batch<Committed<Command>>>>,
 }
@@ -66,6 +67,7 @@ fn with_witness(entry: &Entry, weight: usize) -> CommittedEntry {
     CommittedEntry {
         at: entry.at,
         weight,
+        is_empty: entry.is_empty(),
         batches: Batch::all_in(entry).map(|batches| batches.into_iter().map(mark).collect()),
     }
 }

@@ -65,6 +65,7 @@ impl Replica {
         while let Some(CommittedEntry {
             at,
             weight,
+            is_empty,
             batches,
         }) = self.next_entry()
         {
@@ -78,6 +79,9 @@ impl Replica {
                 break;
             }
             self.ledger.begin_entry(at);
+            if is_empty && at.term == self.consensus.view().term {
+                self.lasting.note(at.index, cx.tuning.empty_entry_seconds());
+            }
             for Batch {
                 origin,
                 number,

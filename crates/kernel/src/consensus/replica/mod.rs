@@ -23,6 +23,7 @@ use crate::base::{LOGS, Seat};
 use crate::consensus::context::Context;
 use crate::consensus::context::host::Effect;
 use crate::consensus::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
+use crate::consensus::journal::floor::Lasting;
 use crate::consensus::raft::{Consensus, Joiners, Touch};
 use crate::governance::budget::Budget;
 use crate::governance::formats::LaterFormat;
@@ -71,6 +72,7 @@ pub(crate) struct Replica {
     /// The term whose leader the proposer has been sending to.
     proposer_term: u64,
     pub ledger: Ledger,
+    pub lasting: Lasting,
     storage: Storage,
     hurry: Hurry,
     mending: Mending,
@@ -99,6 +101,7 @@ impl Replica {
             log,
             consensus,
             has_been_whole: false,
+            lasting: Lasting::default(),
             pending: None,
             own_copy: OwnCopy::Done,
             objection: None,

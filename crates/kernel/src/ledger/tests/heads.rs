@@ -107,6 +107,11 @@ fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
         assert!(bytes.len() <= u8::MAX.into(), "{}", bytes.len());
         heads.push(&head);
         assert!(heads.bytes() <= HEAD_BYTES, "{}", heads.bytes());
+
+        // Nothing is parked beside a write that is not settled.
+        head.transit = head.parking().map(|it| Transit::Named(it, u64::MAX));
+        (head.past.as_mut().unwrap().unsettled, head.untold.0) = (None, 0);
+        assert!(head.to_bytes().len() <= bytes.len());
     }
 }
 

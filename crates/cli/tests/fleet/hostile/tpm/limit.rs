@@ -18,7 +18,10 @@ async fn advance(one: &LocalBox) {
 
 /// A fleet whose bound is 3 seconds in place of 25 minutes: its leaders append their empty entries that much sooner.
 async fn hurried() -> Rig {
-    let rig = Rig::five().await;
+    hurry(Rig::five().await).await
+}
+
+pub async fn hurry(rig: Rig) -> Rig {
     for number in 0..5 {
         reconfigure(&rig, number, |tpm| tpm.rollback_ms = Some(3000));
         rig.all_seated().await;

@@ -1,20 +1,21 @@
 //! The two halves of a move between fleets, each on a box of its own.
 
 use hushvault_protocol::fleet::RootKey;
-use hushvault_protocol::moving::{Destination, Predecessor, Whereabouts};
+use hushvault_protocol::moving::{Destination, Identity, Predecessor, RecordName, Whereabouts};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::token::Fingerprint;
 use hushvault_protocol::{FleetId, GUESSES};
 
 use super::*;
 use crate::base::hardware::Position;
-use crate::calls::requests::{Asked, Mover, Moving};
+use crate::base::tuning::MAX_SECONDS_ABOVE;
+use crate::calls::requests::{Asked, Moving};
 use crate::governance::Charter;
 use crate::governance::amendment::{Amendment, CharterCommand, Inheritance, Provision};
 use crate::governance::budget::Budget;
 use crate::governance::keys::Lineage;
 use crate::governance::order::Signed;
+use crate::governance::releases::{Approvals, TpmTerms};
 use crate::ledger::feed::Kind;
 use crate::ledger::moves::{Move, Parking, Step};
 use crate::ledger::rulings::NoRecord;
@@ -70,7 +71,7 @@ fn intrude(write: Operation, may_evict: bool) -> (Decision, (bool, Option<Kind>)
 }
 
 #[test]
-fn only_a_token_that_could_lock_the_account_evicts_a_parked_record_and_the_feed_shows_it() {
+fn only_a_token_that_could_lock_the_account_evicts_a_parked_record() {
     let bench = Bench::empty();
     let later_copy = taking(bench.parking(Destination([1; _])));
     for write in [bench.enrolling(), later_copy, arriving(None, FROM)] {
@@ -78,7 +79,8 @@ fn only_a_token_that_could_lock_the_account_evicts_a_parked_record_and_the_feed_
             intrude(write.clone(), false).1,
             (true, Some(Kind::Enrolled))
         );
-        assert_eq!(intrude(write, true).1, (false, Some(Kind::Erased)));
+        let (_, (arrives, event)) = intrude(write, true);
+        assert!(!arrives && event != Some(Kind::Erased));
     }
 }
 
@@ -288,49 +290,138 @@ fn no_token_parks_another_key_over_a_copy_even_if_its_host_holds_the_command_bac
     }
 }
 
-/// See journal/bugs/stale-copy-arrives.md.
-#[test]
-fn a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay() {
-    let mut bench = Bench::empty();
-    let parks = [
-        (100, 1, 0),
-        (130, 1, 0),
-        (101, 2, 1),
-        (100, 1, 1),
-        (101, 2, 1),
-        (132, 2, 2),
-    ];
-    for (expiry, token, replaced) in parks {
-        let Step::Park(parking, record) = bench.parking(TO) else {
-            unreachable!()
-        };
-        let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
-        let token = Fingerprint([token; _]);
-        record.enrollment_id = Mover::id(expiry, token);
-        let record = Box::new(record.seal_proposed(&bench.cx.keys, account()));
-        let heard = bench.serve(scoped(taking(Step::Park(parking, record.clone())), true));
-        assert!(matches!(
-            heard,
-            Decision::Answer(Answer::Whereabouts(Whereabouts::Parked))
-        ));
-        if replaced > 0 {
-            let held_back = Move {
-                account: account(),
-                step: Step::ParkAgain(parking, record, 0),
-                may_evict: true,
-                order: [0, 1, 2, 3, 4],
-            };
-            bench.commit_alone(HOME, Command::Move(held_back));
+/// An offer of a copy of the record with this name and version, or of none, with an identity that names `over`.
+fn offering(
+    bench: &Bench,
+    (name, version): (u8, Version),
+    over: u8,
+    has_a_copy: bool,
+) -> Operation {
+    let Step::Park(mut parking, record) = bench.parking(TO) else {
+        unreachable!()
+    };
+    let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
+    (parking.version, record.enrollment_id.0) = (version, [name; _]);
+    let copy = (
+        parking,
+        record.seal_proposed(&bench.cx.keys, account()).into(),
+    );
+    let identity = Identity {
+        version,
+        record: RecordName([name; _]),
+        copy: RecordName([over; _]),
+        signature: [0; _],
+    };
+    scoped(
+        asking(
+            Asked::Offer(identity.into(), has_a_copy.then_some(copy)),
+            FROM,
+            true,
+        ),
+        true,
+    )
+}
+
+impl Bench {
+    fn hears(&mut self, operation: Operation) -> Whereabouts {
+        match self.serve(operation) {
+            Decision::Answer(Answer::Whereabouts(heard)) => heard,
+            _ => panic!("it heard no whereabouts"),
         }
-        assert_eq!(bench.deletions(), replaced);
     }
-    bench.serve(arriving(Some(TO), FROM));
-    assert!(bench.head().in_force().is_ok());
+}
+
+/// See journal/bugs/stale-copy-arrives.md and journal/bugs/copy-blocks-a-move.md.
+#[test]
+fn a_named_copy_gives_way_only_to_an_identity_that_names_it_and_the_feed_shows_nothing() {
+    use Whereabouts::{InTheWay, Parked, Vacant};
+    let mut bench = Bench::empty();
+    let in_the_way = |name| InTheWay(RecordName([name; _]));
+    for (record, over, has_a_copy, heard, deletions) in [
+        ((1, 5), 0, true, Parked, 0),
+        ((1, 5), 1, true, Parked, 0),
+        // The old fleet has gone back, to an earlier version and then to another record of this one.
+        ((2, 4), 0, true, in_the_way(1), 0),
+        ((2, 4), 1, true, Parked, 1),
+        ((3, 4), 2, false, Vacant(4), 1),
+        ((3, 4), 2, true, Parked, 2),
+        // Replays.
+        ((1, 5), 0, true, in_the_way(3), 2),
+        ((2, 4), 1, true, in_the_way(3), 2),
+        ((4, 9), 2, false, in_the_way(3), 2),
+    ] {
+        assert_eq!(
+            bench.hears(offering(&bench, record, over, has_a_copy)),
+            heard
+        );
+        assert_eq!(bench.deletions(), deletions);
+    }
+    let Step::Park(mut later, record) = bench.parking(Destination([1; _])) else {
+        unreachable!()
+    };
+    later.version = 9;
+    let steps = [
+        Step::Park(later, record.clone()),
+        Step::ParkNamed(later, record.clone(), None),
+        Step::ParkNamed(later, record, Some(0)),
+        Step::DiscardAt(0),
+        Step::Discard {
+            from: FROM,
+            below: Some(9),
+        },
+    ];
+    for step in steps {
+        let held_back = Move {
+            account: account(),
+            step,
+            may_evict: true,
+            order: [0, 1, 2, 3, 4],
+        };
+        bench.commit_alone(HOME, Command::Move(held_back));
+        assert_eq!(bench.deletions(), 2);
+    }
+    bench.serve(offering(&bench, (4, 9), 3, false));
+    assert!(!bench.head().is_parked() && bench.feed().is_empty());
+}
+
+/// See journal/bugs/successor-is-rolled-back.md.
+#[test]
+fn on_tpms_no_app_hears_parked_until_the_copy_is_below_the_floor() {
+    for is_named in [false, true] {
+        let mut bench = Bench::empty();
+        let approvals = Approvals {
+            least_version: 0,
+            releases: Vec::new(),
+        };
+        let makers = Vec::new();
+        bench.amend(NO_CHANGE, |it| {
+            it.tpm = Some(TpmTerms { makers, approvals })
+        });
+        let park = |bench: &mut Bench| match is_named {
+            true => bench.serve(offering(bench, (1, 1), 0, true)),
+            false => bench.serve(scoped(taking(bench.parking(TO)), true)),
+        };
+        let is_early = |heard| match heard {
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Parked)) => false,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Early)) if is_named => true,
+            Decision::Answer(Answer::AllowanceSpent) if !is_named => true,
+            _ => panic!("it heard something else"),
+        };
+        assert!(is_early(park(&mut bench)));
+        let parked_by = bench.logs[HOME].ledger.through();
+        for second in 0..=MAX_SECONDS_ABOVE {
+            bench.logs[HOME].lasting.note(parked_by + second, 1);
+        }
+        assert!(is_early(park(&mut bench)));
+        bench.logs[HOME].lasting.note(u64::MAX, 1);
+        assert!(!is_early(park(&mut bench)));
+        assert_eq!(bench.deletions(), 0);
+    }
 }
 
 #[test]
 fn a_park_under_another_pepper_neither_replaces_a_copy_nor_hears_that_it_is_parked() {
-    for format in [5, 6] {
+    for format in [5, 6, 7] {
         let mut bench = Bench::empty();
         bench.amend(Provision::Format { format }, |_| ());
         bench.serve(taking(bench.parking(TO)));
@@ -339,7 +430,6 @@ fn a_park_under_another_pepper_neither_replaces_a_copy_nor_hears_that_it_is_park
             unreachable!()
         };
         let mut record = record.open_proposed(&bench.cx.keys, account()).unwrap();
-        record.enrollment_id = Mover::id(1 << 39, Fingerprint([1; _]));
         record.body.pepper_check = Some(PepperCheck([9; _]));
         let record = Box::new(record.seal_proposed(&bench.cx.keys, account()));
         let heard = bench.serve(scoped(taking(Step::Park(parking, record)), true));
@@ -390,9 +480,9 @@ fn a_predecessors_lock_takes_a_free_name_or_a_copy_and_never_a_record() {
         ));
     }
     assert!(bench.has_arrived_from(FROM) && !bench.has_arrived_from(Lineage([9; _])));
-    let onwards = bench.serve(asking(Asked::Notice, FROM, false));
+    let onwards = bench.serve(asking(Asked::Notice(None), FROM, false));
     assert!(matches!(onwards, Decision::Stayed(None)));
-    assert_eq!(bench.feed(), [(Kind::Erased, 10), (Kind::Locked, 0)]);
+    assert_eq!(bench.feed(), [(Kind::Locked, 0)]);
 
     let mut bench = Bench::enrolled();
     bench.serve(locking());

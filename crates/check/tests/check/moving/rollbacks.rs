@@ -1,0 +1,221 @@
+//! A move on TPMs, while the custodians of either fleet reopen it, with or without giving up exactness.
+//!
+//! Each of two phones runs an app that names the record, or a released one that goes by its version. Whatever a phone has
+//! sent, and whatever the old fleet has signed, may be delivered at any later time. Guesses are in the other model.
+
+use super::explore;
+
+const LAST_VERSION: u8 = 1;
+const LAST_OPENING: u8 = 2;
+
+/// A rule that is left out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bug {
+    SaysParkedAtOnce,
+    LeavesByVersionAfterARollback,
+    NameLacksTheOpening,
+    NoticeEndsANamedCopy,
+    ParkEndsANamedCopy,
+    IdentityEndsAnyCopy,
+    IdentityEndsItsOwnVersion,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Record {
+    version: u8,
+    /// Each has its own password. This is the opening in which it was written.
+    password: u8,
+}
+
+/// An opening and a version.
+type Name = (u8, u8);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Parked {
+    record: Record,
+    name: Option<Name>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Phone {
+    #[default]
+    Idle,
+    Located(u8, Option<Name>),
+    Parking(Parked),
+    Leaving(Parked),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Successor {
+    copy: Option<Parked>,
+    has_arrived: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct World {
+    /// The old fleet's record and whether it has left, now and as an order could bring them back.
+    old: (Record, bool),
+    old_floor: (Record, bool),
+    opening: u8,
+    was_inexact: bool,
+    new: Successor,
+    new_floor: Successor,
+    /// The copy was parked below that floor.
+    is_lasting: bool,
+    phones: [Phone; 2],
+    /// What someone has kept: a bit for each version with a voucher, the highest notice, and an identity with the copy that it names.
+    vouchers: u8,
+    notice: u8,
+    identity: Option<(Name, Option<Parked>)>,
+}
+
+impl World {
+    fn park(&mut self, copy: Option<Parked>) {
+        (self.new.copy, self.is_lasting) = (copy, false);
+        // A released app's copy gets a random name.
+        if let (Some(Parked { name: None, .. }), Some((_, named))) = (copy, &mut self.identity) {
+            named.take_if(|it| it.name.is_none());
+        }
+    }
+
+    fn successors(self, bug: Option<Bug>) -> Vec<Self> {
+        let (has, mut all) = (|it| bug == Some(it), Vec::new());
+        let mut step = |is_possible: bool, change: &dyn Fn(&mut Self)| {
+            if is_possible {
+                all.push(self);
+                change(all.last_mut().unwrap());
+            }
+        };
+        let (record, is_here) = (self.old.0, !self.old.1);
+        let name = match has(Bug::NameLacksTheOpening) {
+            true => (0, record.version),
+            false => (self.opening, record.version),
+        };
+
+        step(is_here && record.version < LAST_VERSION, &|it| {
+            (it.old.0.version, it.old.0.password) = (record.version + 1, it.opening)
+        });
+        step(true, &|it| it.old_floor = it.old);
+        for is_inexact in [false, true] {
+            step(self.opening < LAST_OPENING, &|it| {
+                it.old = if is_inexact { it.old_floor } else { it.old };
+                (it.old_floor, it.opening) = (it.old, it.opening + 1);
+                it.was_inexact |= is_inexact;
+            });
+        }
+        step(is_here, &|it| it.identity = Some((name, it.new.copy)));
+
+        step(true, &|it| (it.new_floor, it.is_lasting) = (it.new, true));
+        step(true, &|it| (it.new, it.is_lasting) = (it.new_floor, true));
+        let parked = self.new.copy.filter(|_| !self.new.has_arrived);
+        // The name of the record for which the copy must make way.
+        let outdated_by = (self.identity)
+            .filter(|(_, named)| *named == parked || has(Bug::IdentityEndsAnyCopy))
+            .map(|(name, _)| name)
+            .filter(|name| parked.is_some_and(|it| it.name != Some(*name)));
+        if let Some(copy) = parked {
+            let version = copy.record.version;
+            step(self.vouchers >> version & 1 == 1, &|it| {
+                it.new.has_arrived = true
+            });
+            let heeds = copy.name.is_none() || has(Bug::NoticeEndsANamedCopy);
+            step(heeds && version < self.notice, &|it| it.park(None));
+            let ends = |(_, its): Name| its != version || has(Bug::IdentityEndsItsOwnVersion);
+            step(outdated_by.is_some_and(ends), &|it| it.park(None));
+        }
+
+        for (number, phone) in self.phones.into_iter().enumerate() {
+            match phone {
+                Phone::Idle => [None, Some(name)].into_iter().for_each(|name| {
+                    step(is_here, &|it| {
+                        it.phones[number] = Phone::Located(record.version, name)
+                    })
+                }),
+                Phone::Located(version, name) => step(is_here, &|it| {
+                    let record = Record { version, ..record };
+                    it.phones[number] = Phone::Parking(Parked { record, name })
+                }),
+                Phone::Parking(own) => {
+                    let is_its_own = |it: Parked| {
+                        it.record.version == own.record.version
+                            && own.name.is_none_or(|_| it.name == own.name)
+                    };
+                    let may_go = self.is_lasting || has(Bug::SaysParkedAtOnce);
+                    step(parked.is_some_and(is_its_own) && may_go, &|it| {
+                        it.phones[number] = Phone::Leaving(own)
+                    });
+                }
+                Phone::Leaving(own) => {
+                    let is_the_same = match own.name {
+                        Some(its) => its == name,
+                        None if self.was_inexact && !has(Bug::LeavesByVersionAfterARollback) => {
+                            false
+                        }
+                        None => own.record.version == record.version,
+                    };
+                    step(is_here && is_the_same, &|it| it.old.1 = true);
+                }
+            }
+            if let Phone::Parking(own) | Phone::Leaving(own) = phone {
+                let evicts = |old: Parked| match own.name {
+                    Some(_) => outdated_by == own.name,
+                    None if old.name.is_some() && !has(Bug::ParkEndsANamedCopy) => false,
+                    None => own.record.version > old.record.version,
+                };
+                step(!self.new.has_arrived && parked.is_none_or(evicts), &|it| {
+                    it.park(Some(own))
+                });
+            }
+        }
+        // Whoever has these can do no less than without them. The phones are alike.
+        for it in &mut all {
+            it.notice = it.notice.max(it.old.0.version);
+            it.vouchers |= u8::from(it.old.1) << it.old.0.version;
+            it.phones.sort();
+        }
+        all
+    }
+
+    fn check(self) -> Result<(), &'static str> {
+        match (self.old, self.new.copy.map(|it| it.record)) {
+            ((_, false), _) => Ok(()),
+            ((record, _), Some(copy)) if copy == record => Ok(()),
+            ((record, _), Some(copy)) if copy.version == record.version => {
+                Err("an undone password")
+            }
+            _ => Err("a lost record"),
+        }
+    }
+}
+
+#[test]
+fn no_order_in_either_fleet_loses_a_record_that_moves_or_brings_an_undone_password() {
+    let worlds = explore(|it: World| it.check().map(|()| it.successors(None))).unwrap();
+    println!("{} states", worlds.len());
+    // Each app moves, and a rollback is no obstacle for one that names the record.
+    for (is_named, was_inexact) in [(false, false), (true, false), (true, true)] {
+        assert!(worlds.iter().any(|it| {
+            let is_so = |copy: Parked| copy.name.is_some() == is_named && copy.record.password > 0;
+            it.old.1
+                && it.new.has_arrived
+                && it.was_inexact == was_inexact
+                && it.new.copy.is_some_and(is_so)
+        }));
+    }
+}
+
+#[test]
+fn each_rule_for_rollbacks_is_needed() {
+    for bug in [
+        Bug::SaysParkedAtOnce,
+        Bug::LeavesByVersionAfterARollback,
+        Bug::NameLacksTheOpening,
+        Bug::NoticeEndsANamedCopy,
+        Bug::ParkEndsANamedCopy,
+        Bug::IdentityEndsAnyCopy,
+        Bug::IdentityEndsItsOwnVersion,
+    ] {
+        let found = explore(|it: World| it.check().map(|()| it.successors(Some(bug))));
+        assert!(found.is_err(), "{bug:?}");
+    }
+}

@@ -1,0 +1,130 @@
+//! One fleet's machines are put back, with their stand-ins, in the middle of a move.
+
+use hushvault_lab::local::{Image, LocalBox};
+use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::moving::{Destination, Move, RecordName, Whereabouts};
+
+use super::forgeries::{park_by_version, take};
+use super::*;
+use crate::chips::Copied;
+
+struct Machines(Vec<(Image, Copied)>);
+
+impl Machines {
+    /// A rollback to this undoes a reopening, so the era is used again.
+    async fn copy(rig: &Rig) -> Self {
+        stop(rig).await;
+        let copy = |it: &LocalBox| (it.image().unwrap(), Copied::chip(rig.folder(), it.number));
+        let machines = Self(rig.boxes().iter().map(copy).collect());
+        reopen(rig).await;
+        machines
+    }
+
+    async fn put_back(&self, rig: &Rig) {
+        stop(rig).await;
+        for (one, (disk, chip)) in rig.boxes().iter().zip(&self.0) {
+            one.restore(disk).unwrap();
+            chip.put(rig.folder(), one.number);
+        }
+        reopen(rig).await;
+    }
+}
+
+async fn stop(rig: &Rig) {
+    futures_util::future::join_all(rig.boxes().iter().map(|it| it.stop())).await;
+}
+
+async fn reopen(rig: &Rig) {
+    rig.boxes().iter().for_each(|it| it.restart().unwrap());
+    rig.reopen().await.unwrap();
+    rig.all_seated().await;
+}
+
+/// See journal/bugs/successor-is-rolled-back.md. It is a limit of stand-ins.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_key_outlives_a_rollback_of_the_successor_to_before_its_move() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    let before = Machines::copy(new).await;
+    assert_is(
+        fleets.phone(0).move_to_successor(typed(0)).await,
+        "active",
+        10,
+    );
+    before.put_back(new).await;
+    let outcome = fleets.phone(0).recover(typed(0)).await;
+    assert!(["key", "invalid"].contains(&outcome.name()), "{outcome}");
+    // A kept copy is all that it lacks.
+    assert!(park_by_version(fleets).await);
+    assert_eq!(
+        fleets.phone(0).recover(typed(0)).await.to_json(),
+        key_answer(0, 10)
+    );
+    assert_eq!(
+        outcome.name(),
+        "key",
+        "known issue: the old fleet has erased its record"
+    );
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn the_phone_that_made_a_move_finishes_it_again_after_a_rollback_of_its_arrival() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    assert!(park_by_version(fleets).await);
+    let parked = Machines::copy(new).await;
+    let mut phone = fleets.phone(0);
+    assert_is(phone.move_to_successor(typed(0)).await, "active", 10);
+    parked.put_back(new).await;
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 10));
+}
+
+/// See journal/bugs/stale-copy-arrives.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_move_that_began_before_a_rollback_of_the_old_fleet_undoes_no_later_change() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    let change_to = async |person| {
+        let reset = fleets
+            .phone(0)
+            .reset_password(&key_of(0), typed(person))
+            .await;
+        assert_eq!(reset.name(), "changed");
+    };
+    old.people().enroll(0..1);
+    let before = Machines::copy(old).await;
+    change_to(1).await;
+    let Ok(Whereabouts::Identified(undone)) = take(old, Move::Identify(RecordName::NONE)).await
+    else {
+        panic!("there is no identity")
+    };
+    before.put_back(old).await;
+    change_to(2).await;
+
+    // The paused phone goes on. Era, version and key are as they were.
+    let [in_old, in_new] = [old, new].map(|it| Binding {
+        fleet: it.folder().fleet_file().unwrap().fleet,
+        account: account(0),
+    });
+    let leave = Move::LeaveAs {
+        version: undone.version,
+        record: undone.record,
+        to: Destination::new(
+            &in_new.fleet,
+            Some(&key_of(0).parking_id(&in_new, undone.version)),
+        ),
+        secret: key_of(0).reset_secret(&in_old),
+    };
+    assert_eq!(
+        take(old, leave).await,
+        Ok(Whereabouts::Here(undone.version))
+    );
+    assert_is(
+        fleets.phone(0).move_to_successor(typed(2)).await,
+        "active",
+        10,
+    );
+}
