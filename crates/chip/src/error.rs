@@ -48,10 +48,6 @@ pub enum ChipError {
     #[error("the certificate is for another endorsement key than this TPM has; get this TPM's own")]
     OtherKey,
     #[error(
-        "the TPM is locked out after failed authorizations; find out who tried, then reset its lockout"
-    )]
-    LockedOut,
-    #[error(
         "the TPM no longer holds this chip: it was cleared, or is another machine's. If it is gone for good, \
          remove {0}, and have the custodians seat the new chip that the box then makes"
     )]

@@ -71,7 +71,6 @@ impl RootSlot {
 pub(super) trait Tpm: Send {
     /// How often this process has written the non-volatile memory, which wears out.
     fn writes(&self) -> u64;
-    fn is_locked_out(&mut self) -> Result<bool>;
     fn measurement(&mut self) -> Result<Measurement>;
     /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
     fn cap(&mut self, running: Measurement) -> Result<()>;

@@ -12,9 +12,7 @@ use tss_esapi::abstraction::{AsymmetricAlgorithmSelection, ek};
 use tss_esapi::attributes::{
     NvIndexAttributes, NvIndexAttributesBuilder, ObjectAttributesBuilder, SessionAttributesBuilder,
 };
-use tss_esapi::constants::{
-    CapabilityType, NvIndexType, PropertyTag, SessionType, Tss2ResponseCodeKind,
-};
+use tss_esapi::constants::{CapabilityType, NvIndexType, SessionType, Tss2ResponseCodeKind};
 use tss_esapi::handles::{
     AuthHandle, KeyHandle, NvIndexHandle, ObjectHandle, PcrHandle, SessionHandle,
 };
@@ -43,8 +41,6 @@ const FIRST_SLOT: u32 = COUNTER + 0x10;
 const KEYED_BYTES: usize = 192;
 const RSA: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Rsa(RsaKeyBits::Rsa2048);
 const ECC: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Ecc(EccCurve::NistP256);
-/// The bit `inLockout` of `TPMA_PERMANENT`.
-const IN_LOCKOUT: u32 = 1 << 9;
 const CAP: &[u8] = b"hushvault: a box has started";
 const PASSWORD: Option<AuthSession> = Some(AuthSession::Password);
 
@@ -281,11 +277,6 @@ impl Esapi {
 impl Tpm for Esapi {
     fn writes(&self) -> u64 {
         self.writes
-    }
-
-    fn is_locked_out(&mut self) -> Result<bool> {
-        let flags = self.plainly(|tpm| tpm.get_tpm_property(PropertyTag::Permanent))?;
-        Ok(flags.ok_or_else(garbled)? & IN_LOCKOUT != 0)
     }
 
     fn measurement(&mut self) -> Result<Measurement> {
@@ -528,6 +519,7 @@ impl Tpm for Esapi {
 }
 
 /// Nothing of ours counts towards a lockout, because a TPM takes each power cut for a failed guess at whatever does.
+/// So a TPM that is in lockout still serves a box.
 fn attributes() -> NvIndexAttributesBuilder {
     NvIndexAttributesBuilder::new().with_no_da(true)
 }

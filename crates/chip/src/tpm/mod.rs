@@ -229,9 +229,6 @@ enum Found {
 
 /// All that needs the release's measurement to be in the TPM's register.
 fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement) -> Result<Found> {
-    if tpm.is_locked_out()? {
-        return Err(ChipError::LockedOut);
-    }
     let mut slots = tpm.slots()?;
     slots.retain(|slot| slot.written);
     if !slots.is_empty() {

@@ -671,6 +671,27 @@ async fn challenges_from_strangers_neither_wear_a_tpm_nor_lock_it() {
     );
 }
 
+#[tokio::test]
+async fn a_tpm_in_lockout_attests_joins_and_keeps_its_marks() {
+    let mut bench = Workbench::new();
+    bench.power_on(1);
+    (LOCK_OUT.iter()).for_each(|line| drop(tool(&bench.emulator, line)));
+    let (chip, evidence) = bench.evidence(1);
+    let approvals = approved(0, &[1]).approvals;
+    let pending = evidence.check(&[bench.maker.clone()], &approvals).unwrap();
+    let answer = chip
+        .handle()
+        .answer(pending.challenge.clone(), Claim::Blank);
+    assert_eq!(
+        pending.conclude(answer.await.unwrap(), Claim::Blank),
+        Ok(evidence.identity)
+    );
+    drop(chip);
+    drop(bench.member(&[1]));
+    assert_eq!(bench.boot(1).unwrap().recall(), Recall::Exact);
+    assert!(is_in_lockout(&bench.emulator));
+}
+
 /// Only a log's first snapshot takes an advance of its own. A later one counts as the service that it stands for.
 #[test]
 fn ten_years_take_fewer_than_500_000_writes() {

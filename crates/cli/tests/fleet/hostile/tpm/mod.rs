@@ -83,6 +83,19 @@ fn tool(emulator: &Emulator, line: &str) -> Output {
         .expect("install tpm2-tools")
 }
 
+/// Another program's wrong passwords.
+const LOCK_OUT: [&str; 4] = [
+    "dictionarylockout -s -n 1",
+    "nvdefine 0x1000001 -s 1 -a authread|authwrite -p right",
+    "nvread 0x1000001 -s 1 -P wrong",
+    "nvread 0x1000001 -s 1 -P wrong",
+];
+
+fn is_in_lockout(emulator: &Emulator) -> bool {
+    let properties = stdout_of(tool(emulator, "getcap properties-variable"));
+    properties.replace(' ', "").contains("inLockout:1")
+}
+
 /// Whether any way of asking gets the root out of any slot.
 fn gives_its_root(emulator: &Emulator) -> bool {
     let slots = stdout_of(tool(emulator, "getcap handles-nv-index"));

@@ -76,7 +76,7 @@ async fn an_amendment_is_carried_out_though_every_advance_takes_seconds() {
 }
 
 #[tokio::test]
-async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out() {
+async fn a_box_whose_tpm_is_missing_or_cleared_stays_out_and_one_in_lockout_serves() {
     let rig = Rig::five().await;
     let (people, one, emulator) = (
         rig.people(),
@@ -110,22 +110,14 @@ async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out(
     assert_stops_saying(one, "no TPM answers").await;
     people.mistype(0..1, 9);
 
-    let guess = "nvread 0x1000001 -s 1 -P wrong";
-    as_operator(&[
-        "dictionarylockout -s -n 1",
-        "nvdefine 0x1000001 -s 1 -a authread|authwrite -p right",
-        guess,
-        guess,
-    ]);
+    as_operator(&LOCK_OUT);
     reconfigure(&rig, 4, |tpm| {
         *tpm = emulator.config(emulator.port().unwrap())
     });
-    assert_stops_saying(one, "locked out").await;
-    people.mistype(0..1, 8);
-
-    as_operator(&["dictionarylockout -c"]);
-    one.restart().unwrap();
     rig.all_seated().await;
+    people.mistype(0..1, 8);
+    people.recover(0..1, 8, Some(4));
+    assert!(is_in_lockout(&emulator));
 
     as_operator(&["clear"]);
     one.restart().unwrap();
