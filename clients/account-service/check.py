@@ -40,9 +40,9 @@ def replaced(path, text):
     path.write_text(before)
 
 
-def sign_in(url, authorization):
+def sign_in(url, authorization, body=None):
     """The credentials, or the status of the refusal."""
-    request = urllib.request.Request(url, method="POST", headers={"Authorization": authorization})
+    request = urllib.request.Request(url, body, method="POST", headers={"Authorization": authorization})
     try:
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).read().decode()
     except urllib.error.HTTPError as refusal:
@@ -50,7 +50,7 @@ def sign_in(url, authorization):
 
 
 def call(fleet, credentials, verb="recover", name=NAME, password=PASSWORD):
-    command = [hushvault(), verb, "--fleet", fleet.folder / "fleet.json", f"--account={name}"]
+    command = [hushvault(), verb, "--fleet", fleet.folder / "fleet.json", f"--account={name}", "--receipts", fleet.folder / "receipts"]
     done = subprocess.run(
         [*command, "--password-stdin", "--json", "--deadline-ms", str(PATIENCE_S * 1000)],
         input=password, stdout=subprocess.PIPE, text=True, env={**os.environ, "HUSHVAULT_TOKEN": credentials}, check=False,
@@ -77,9 +77,14 @@ def check(command, fleet, key):
         assert "expired" not in outcome["reason"], outcome
 
 
-def delete(command, fleet, names):
+def remember_sign_in(fleet, *names):
+    for name in names:
+        (fleet.folder / "tables/aliases" / hashlib.sha256(name.encode()).hexdigest()).write_text("an alias")
+
+
+def delete(command, fleet, names, *options):
     """Whether the documented pipeline ends in success. It has lost its file of answers."""
-    requests = subprocess.run([*command, fleet.folder, "delete"], input=names, capture_output=True, check=False)
+    requests = subprocess.run([*command, fleet.folder, "delete", *options], input=names, capture_output=True, check=False)
     (fleet.folder / "lost.jsonl").unlink(missing_ok=True)
     job = [hushvault(), "batch", "--fleet", fleet.folder / "fleet.json", "--resume", fleet.folder / "lost.jsonl"]
     code = subprocess.run(job, input=requests.stdout, capture_output=True, check=False).returncode
@@ -88,28 +93,37 @@ def delete(command, fleet, names):
 
 
 def check_lists(command, fleet, name):
+    remember_sign_in(fleet, "ben", "caf\ufffd", *(f"{name}{number}" for number in (1, 2, 3)))
+    for garbled in (f'"{name}1"', f"{name}1,", f"{name}1;x", f"{name.lower()}1", f'"{name}1"\x1f0', f"{name}-heading"):
+        assert not delete(command, fleet, f"{garbled}\r\n".encode()), garbled
+        assert fleet.rust("status", garbled.partition("\x1f")[0]) == "no_account"
+    assert not delete(command, fleet, b"", "names.txt")
+    assert delete(command, fleet, f"{name}-unknown".encode(), "--also-unknown")
+    assert fleet.rust("status", f"{name}-unknown") == "locked"
+
     assert delete(command, fleet, f"\ufeff{name}1\r\n\ufeff{name}2\r\n".encode())
     assert not delete(command, fleet, f"{'x' * 253}\n{name}3".encode())
     assert [fleet.rust("status", f"{name}{number}") for number in (1, 2, 3)] == ["locked"] * 3
     for names in (b"ben \n", b"caf\xe9", b"ben\x1f1", "ana\ufeffben".encode(), "ben".encode("utf-16-le")):
         assert not delete(command, fleet, names), names
-    with replaced(fleet.folder / "passes.json", ""):
-        assert not delete(command, fleet, b"ben")
+    for passes in ("", "[]", '["5a"]', json.dumps(["x" + "5a" * 32])):
+        with replaced(fleet.folder / "passes.json", passes):
+            assert not delete(command, fleet, b"ben")
 
 
 def check_line_ends(command, fleet, name):
     names = [f"{name}{character}x" for character in "\x85\u2028\u2029"]
+    remember_sign_in(fleet, name, *names)
     assert delete(command, fleet, "\n".join(names).encode())
     assert [fleet.rust("status", it) for it in (name, *names)] == ["no_account", *["locked"] * 3]
 
     for known in (f"{name}-known", f"{name}\ufffd"):
-        (fleet.folder / "tables/aliases" / hashlib.sha256(known.encode()).hexdigest()).write_text("an alias")
+        remember_sign_in(fleet, known)
         assert delete(command, fleet, f"{known}\x1f0\r\n".encode()), known
         assert fleet.rust("status", known) == "locked"
 
     # Release 0.2.0 signed such names in.
-    alias = fleet.folder / "tables/aliases" / hashlib.sha256(f"\ufeff{name}".encode()).hexdigest()
-    alias.write_text("an alias")
+    remember_sign_in(fleet, f"\ufeff{name}")
     for lookalike in (f"{name}\rx", f"\ufeff{name}"):
         assert not delete(command, fleet, f"{lookalike}\x1f0\r\n".encode())
         assert fleet.rust("status", name) == "no_account"
@@ -178,6 +192,16 @@ def check_a_name_through_its_life(command, fleet, name):
         assert fleet.rust("status", f"{name}\x1f1") == state
 
 
+def check_starting_over(command, fleet, name):
+    with replaced(fleet.folder / "sessions.json", json.dumps({SESSION: name})), serving(command, fleet) as url:
+        assert call(fleet, sign_in(url, SESSION), "enroll", name)["result"] == "enrolled"
+        assert [sign_in(url + "/start-over", SESSION, it) for it in (b"", b"1", b"-1")] == [400] * 3
+        assert json.loads(sign_in(url + "/start-over", SESSION, b"0"))["generation"] == 1
+        assert call(fleet, sign_in(url, SESSION), "enroll", f"{name}\x1f1")["result"] == "enrolled"
+        assert json.loads(sign_in(url + "/start-over", SESSION, b"0"))["generation"] == 1
+        assert [fleet.rust("status", it) for it in (name, f"{name}\x1f1")] == ["locked", "active 10"]
+
+
 os.environ["HUSHVAULT"] = str(hushvault())
 with Fleet.start("--cheap-stretching") as fleet:
     for form in ("pem", "jwk"):
@@ -189,6 +213,7 @@ with Fleet.start("--cheap-stretching") as fleet:
     for language, command in SERVICES.items():
         check(command, fleet, key)
         check_a_name_through_its_life(command, fleet, f"--{NAME} $({language})")
+        check_starting_over(command, fleet, f"{language}-forgetful")
         check_lists(command, fleet, language)
         check_line_ends(command, fleet, language)
         check_lookalikes(command, fleet)

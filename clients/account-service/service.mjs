@@ -1,6 +1,7 @@
 // The account service's part, on jose. docs/account-service.md explains it.
 //
-// `node service.mjs FOLDER PORT` serves sign-ins and follows the events. With `delete` for PORT, it turns names into deletions.
+// `node service.mjs FOLDER PORT` serves sign-ins and follows the events. With `delete` for PORT, it turns names into deletions,
+// and with `--also-unknown` also those under which nobody has signed in.
 
 import { execFile, spawn } from "node:child_process";
 import { createHash, createHmac, createPrivateKey, randomBytes, randomUUID } from "node:crypto";
@@ -8,6 +9,7 @@ import { once } from "node:events";
 import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
+import { text as bodyOf } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { SignJWT } from "jose";
@@ -15,13 +17,18 @@ import { SignJWT } from "jose";
 const LIFETIME_S = 600;
 const SIGN_IN_SCOPE = "enroll recover change erase reset";
 const LAST_GENERATION = 99;
+const LONGEST_BODY = 16;
 /** Someone who gets this far must sign in again. */
 const FEW_GUESSES = 5;
 
-const [folder, port] = process.argv.slice(2);
+const [folder, port, ...options] = process.argv.slice(2);
+const alsoUnknown = port === "delete" && options.join() === "--also-unknown";
 if (port === "delete") {
   // A pipeline ends as its last program does. `batch` calls this line invalid, and so fails.
   process.on("exit", (code) => code && console.log(JSON.stringify({ id: "the list was not read whole" })));
+}
+if (port === undefined || (options.length > 0 && !alsoUnknown)) {
+  throw new Error("usage: service.mjs FOLDER PORT, or service.mjs FOLDER delete [--also-unknown] < names");
 }
 
 const read = (name) => readFileSync(join(folder, name), "utf8").trim();
@@ -29,6 +36,8 @@ const fleet = JSON.parse(read("fleet.json"));
 const issuer = createPrivateKey(read("issuer.pem"));
 const kid = Buffer.from(issuer.export({ format: "jwk" }).x, "base64url").toString("hex", 0, 8);
 const passSecret = Buffer.from(JSON.parse(read("passes.json")).at(-1), "hex");
+// `Buffer.from` stops at the first character that is no hex digit.
+if (passSecret.length !== 32) throw new Error("the last secret in passes.json must have 64 hex digits");
 const pepperSecret = fleet.pepper && Buffer.from(read("pepper.key"), "hex");
 
 const mac = (key, ...parts) => parts.reduce((hmac, part) => hmac.update(part), createHmac("sha256", key)).digest();
@@ -125,6 +134,23 @@ async function startAgain(person) {
   return generation(person);
 }
 
+/** Destroys that generation's backup, so demand a fresh sign-in. A repeat finds it gone, and changes nothing. */
+async function startOver(person, request) {
+  const length = Number(request.headers["content-length"]);
+  const givenUp = length <= LONGEST_BODY ? (await bodyOf(request)).trim() : "";
+  const names = namesOf(person);
+  if (!/^\d+$/.test(givenUp) || Number(givenUp) >= Math.min(names.length, LAST_GENERATION)) {
+    throw new RangeError("the body must be a generation that this person has had, and not the last");
+  }
+  if (Number(givenUp) === names.length - 1) {
+    const deletion = { op: "delete", account: names.at(-1), credentials: await credentials(names.at(-1), "delete") };
+    const answer = await outputOf(hushvault("batch"), JSON.stringify(deletion));
+    if (JSON.parse(answer).result !== "locked") throw new Error(`the name is not deleted: ${answer}`);
+    put("generations", person, String(names.length));
+  }
+  return generation(person);
+}
+
 /** Unlike `node:readline`, it ends no line at CR, U+2028 or U+2029, which a name may hold. */
 async function* linesOf(stream, { mayBeCutShort = false } = {}) {
   const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
@@ -165,6 +191,13 @@ async function deletion(line) {
   }
   const account = names.find((_, at) => String(at) === (number ?? "0"));
   if (account === undefined) throw new RangeError("it has had no such generation");
+  // The vault answers `locked` for any name at all, so only this shows that a list is garbled.
+  if (!alsoUnknown && !names.some((it) => get("aliases", it))) {
+    throw new RangeError(
+      "nobody has signed in under that name. Look for a spreadsheet's quotes, commas, heading or lost +. " +
+        "If the name is right, --also-unknown locks it",
+    );
+  }
   return JSON.stringify({ id, op: "delete", account, credentials: await credentials(account, "delete") });
 }
 
@@ -190,10 +223,11 @@ async function deleteAll() {
 
 async function serve(request, response) {
   const person = signedInAs(request.headers.authorization);
-  const route = new Map([["/", signIn], ["/generation", generation], ["/start-again", startAgain]]).get(request.url);
+  const routes = { "/": signIn, "/generation": generation, "/start-again": startAgain, "/start-over": startOver };
+  const route = new Map(Object.entries(routes)).get(request.url);
   if (person === undefined || !route) return response.writeHead(person ? 404 : 401).end();
   try {
-    const answer = await route(person);
+    const answer = await route(person, request);
     response.writeHead(answer ? 200 : 409, { "Cache-Control": "no-store" }).end(answer);
   } catch (error) {
     console.error(error.stderr ?? error.message);

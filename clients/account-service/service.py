@@ -1,6 +1,7 @@
 """The account service's part, on PyJWT. docs/account-service.md explains it.
 
-`service.py FOLDER PORT` serves sign-ins and follows the events. `service.py FOLDER delete` turns names into deletions.
+`service.py FOLDER PORT` serves sign-ins and follows the events. `service.py FOLDER delete` turns names into deletions,
+and with `--also-unknown` also those under which nobody has signed in.
 """
 
 import atexit
@@ -14,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -22,9 +24,11 @@ import jwt
 LIFETIME_S = 600
 SIGN_IN_SCOPE = "enroll recover change erase reset"
 LAST_GENERATION = 99
+LONGEST_BODY = 16
 # Someone who gets this far must sign in again.
 FEW_GUESSES = 5
-IS_DELETING = sys.argv[2] == "delete"
+IS_DELETING = sys.argv[2:3] == ["delete"]
+ALSO_UNKNOWN = sys.argv[2:] == ["delete", "--also-unknown"]
 
 
 def fail_the_batch() -> None:
@@ -34,6 +38,8 @@ def fail_the_batch() -> None:
 
 if IS_DELETING:
     atexit.register(fail_the_batch)
+if len(sys.argv) != 3 + ALSO_UNKNOWN:
+    sys.exit("usage: service.py FOLDER PORT, or service.py FOLDER delete [--also-unknown] < names")
 
 
 def read(name: str) -> str:
@@ -43,6 +49,8 @@ def read(name: str) -> str:
 fleet = json.loads(read("fleet.json"))
 issuer = jwt.PyJWK.from_json(read("issuer.jwk"))
 pass_secret = bytes.fromhex(json.loads(read("passes.json"))[-1])
+if len(pass_secret) != 32:
+    sys.exit("the last secret in passes.json must have 64 hex digits")
 pepper_secret = bytes.fromhex(read("pepper.key")) if fleet.get("pepper") else None
 
 
@@ -141,6 +149,20 @@ def start_again(person: str) -> str | None:
     return generation(person)
 
 
+def start_over(person: str, given_up: str) -> str:
+    """Destroys that generation's backup, so demand a fresh sign-in. A repeat finds it gone, and changes nothing."""
+    names = names_of(person)
+    if not (given_up.isascii() and given_up.isdigit() and int(given_up) < min(len(names), LAST_GENERATION)):
+        raise ValueError("the body must be a generation that this person has had, and not the last")
+    if int(given_up) == len(names) - 1:
+        request = json.dumps({"op": "delete", "account": names[-1], "credentials": credentials(names[-1], "delete")})
+        answer = subprocess.check_output(hushvault("batch"), input=request, text=True)
+        if json.loads(answer)["result"] != "locked":
+            raise ConnectionError(f"the name is not deleted: {answer}")
+        put("generations", person, str(len(names)))
+    return generation(person)
+
+
 def follow_events() -> None:
     command = hushvault("events", "--follow", "--after", get("feed", "cursor") or "start")
     for text in subprocess.Popen(command, stdout=subprocess.PIPE).stdout or []:
@@ -168,6 +190,12 @@ def deletion(line: str) -> str:
         raise ValueError("it has started again, or has space around it; add U+001F and the generation that you mean")
     if (account := names.get(number if is_numbered else "0")) is None:
         raise ValueError("it has had no such generation")
+    # The vault answers `locked` for any name at all, so only this shows that a list is garbled.
+    if not ALSO_UNKNOWN and not any(get("aliases", it) for it in names.values()):
+        raise ValueError(
+            "nobody has signed in under that name. Look for a spreadsheet's quotes, commas, heading or lost +. "
+            "If the name is right, --also-unknown locks it"
+        )
     return json.dumps({"id": person, "op": "delete", "account": account, "credentials": credentials(account, "delete")})
 
 
@@ -194,15 +222,21 @@ def delete_all() -> bool:
 
 
 class Handler(BaseHTTPRequestHandler):
+    def body(self) -> str:
+        length = int(self.headers.get("Content-Length", 0))
+        return self.rfile.read(length).decode().strip() if 0 < length <= LONGEST_BODY else ""
+
     def do_POST(self) -> None:
         person = signed_in_as(self.headers.get("Authorization", ""))
-        route = {"/": sign_in, "/generation": generation, "/start-again": start_again}.get(self.path)
+        routes: dict[str, Callable[[str], str | None]] = {"/": sign_in, "/generation": generation, "/start-again": start_again}
+        route = (routes | {"/start-over": lambda it: start_over(it, self.body())}).get(self.path)
         if person is None or route is None:
             return self.send_error(404 if person else 401)
         try:
             answer = route(person)
-        except (subprocess.CalledProcessError, ValueError) as error:
-            return self.send_error(400 if isinstance(error, ValueError) else 503)
+        except (subprocess.CalledProcessError, ConnectionError, ValueError) as error:
+            print(error, file=sys.stderr)
+            return self.send_error(400 if type(error) is ValueError else 503)
         if answer is None:
             return self.send_error(409)
         self.send_response(200)
