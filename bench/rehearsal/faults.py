@@ -95,8 +95,12 @@ def script(workload: Workload, members: list[Member]) -> list[Fault]:
             # A kind that only `hushvault bench` knows would be reported as applied, and do nothing.
             if fault["kind"] not in KINDS:
                 raise ValueError(f"the rehearsal cannot apply `{fault['kind']}`; teach it in server.py")
+            if unknown := fault.keys() - Fields.__annotations__.keys():
+                raise ValueError(f"a fault has the unknown field `{min(unknown)}`")
             start_s = phase_start + fault.get("at", 0)
             end_s, islands = min(start_s + fault["seconds"], run_s), targets(fault["target"], members, dice)
+            if not all(islands):
+                raise ValueError(f"no machine is `{fault['target']}`; check the workload against the machines")
             planned.append(Fault(len(planned), fault["kind"], fault["target"], islands, start_s, end_s, fault))
         phase_start += phase["seconds"]
     return planned
@@ -153,7 +157,9 @@ def targets(target: str, members: list[Member], dice: random.Random) -> list[lis
             return [[(boxes if aim == "box" else members[len(boxes):])[int(number)]] for number in count.split(",")]
         case "random" | "all":
             return [[member] for member in (members if aim == "all" else dice.sample(boxes, int(count)))]
-    return []
+        case "leaders":
+            return []
+    raise ValueError(f"the rehearsal cannot apply a fault to `{target}`; run that workload with `hushvault bench`")
 
 
 def in_turn(hit: list[Member], members: list[Member]) -> list[Member]:

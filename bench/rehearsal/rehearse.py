@@ -36,7 +36,10 @@ JUDGE = 3
 class Run:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.began = options, time.time()
-        machines = tomllib.loads(options.machines.read_text())
+        machines = tomllib.loads(options.machines.read_text("utf-8-sig"))
+        roles = {"boxes", "gateways", "load"}
+        if machines.keys() != {"judge", "site"} or any(site.keys() != roles for site in machines["site"]):
+            sys.exit(f"{options.machines} must have `judge`, each `site` with `boxes`, `gateways` and `load`, and no other field")
         self.judge: str = machines["judge"]
         self.sites: list[faults.Site] = machines["site"]
         self.members = list(faults.members_of(self.sites))
@@ -47,9 +50,12 @@ class Run:
             sys.exit(f"{options.machines} must name each machine once, {options.me} among them")
         # With names in the fleet's files, a load machine would look one up for every call.
         self.addresses = {host: socket.gethostbyname(host) for host in self.servers}
-        self.workload = cast(faults.Workload, tomllib.loads(options.workload.read_text()))
+        self.workload = cast(faults.Workload, tomllib.loads(options.workload.read_text("utf-8-sig")))
         self.seconds = sum(phase["seconds"] for phase in self.workload["phase"])
-        self.faults = faults.script(self.workload, self.members)
+        try:
+            self.faults = faults.script(self.workload, self.members)
+        except ValueError as error:
+            sys.exit(f"{options.workload}: {error}")
         self.work: Path = options.work / options.name
         self.reports: Path = options.reports / options.name
         self.work.mkdir(parents=True, exist_ok=options.resume)
