@@ -158,6 +158,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 ## Running a fleet
 
 - [Stopping and restarting boxes](graceful-stop.md)
+- [Where a stand-in's key is kept](a-stand-ins-key.md)
 - [Moving a box to another address](moving-a-box.md)
 - [The fleet's file over the air](fleet-file-over-the-air.md): signing only what was ordered
 - [Versions of formats](versions.md)

@@ -281,6 +281,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md)
 - [The statement of stand-ins hid a reopening that gave up exactness](statement-hides-an-inexact-reopening.md)
 - [The standing permit was spent though the vault never closed](permit-is-spent-early.md)
+- [Routine upkeep of a host lost its chip](upkeep-loses-the-chips-key.md)
+- [A TPM in lockout kept its box out for nothing](tpm-lockout-keeps-a-box-out.md)
 
 ## A majority that did not serve
 
@@ -490,6 +492,16 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
+- [An update of libc could restart every box at once](library-update-restarts-the-boxes.md)
+- [A revocation ended in success and revoked nothing](revoked-key-stays-listed.md)
+- [A spreadsheet's list was reported as deleted, and every key stayed](quoted-list-deletes-nobody.md)
+- [A command's output replaced a key](output-replaces-a-key.md)
+- [A misspelt field counted as absent](misspelt-field-is-ignored.md)
+- [Unreadable credentials were told that their token is no JWT](credentials-get-a-false-reason.md)
+- [A gateway could abort when its list of boxes grew](gateway-aborts-when-boxes-grows.md)
+- [On some hosts `[::]` took no IPv4](deaf-to-ipv4.md)
+- [An emptied box that alone answered gave an order a stale serial](emptied-box-misleads-a-proposal.md)
+- [The rehearsal ignored faults on links](rehearsal-ignores-a-fault.md)
 
 ## Untraced
 

@@ -414,7 +414,7 @@ export class Account {
 /** Those for a predecessor follow a comma. */
 function checkedEach(word: string, fleet: Fleet, account: string): [Credentials, Credentials?] {
   const [own = "", old, ...more] = word.split(",");
-  if (more.length > 0) throw new BadAccount(denied("malformed"));
+  if (more.length > 0) throw new BadAccount(denied("stray"));
   if (fleet.predecessor && old === undefined) {
     const reason =
       "the fleet file names a predecessor, so the credentials must be two, with a comma between; check the account service";

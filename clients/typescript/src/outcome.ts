@@ -1,5 +1,6 @@
 // What a call can come to. docs/apps.md says what to tell the person for each.
 
+import type { BadCredentials } from "./protocol/credentials.js";
 import type { Denial, Objection } from "./protocol/messages.js";
 
 /** With fewer than ten guesses left, warn the person: someone else may have spent them. */
@@ -57,17 +58,25 @@ export const OBSTACLES = {
 
 export type Obstacle = keyof typeof OBSTACLES;
 
-export const DENIALS: Record<Denial, string> = {
-  malformed: "the credentials are not a pass and a JWT; get them from the account service",
+export const DENIALS: Record<Denial | BadCredentials, string> = {
+  empty: "the credentials are empty; get them from the account service",
+  stray:
+    "the credentials hold a quote, a space, a line break, padding or another stray character; give the one word from the account service",
+  parts:
+    "the credentials are not a pass and a JWT with a ~ between them; get all of them from the account service",
+  pass: "the credentials' part before the ~ is not 48 or 80 bytes in base64url; check the account service",
+  too_long: "the token is over 1500 bytes long; issue one with fewer claims",
+  malformed: "the token is not a JWT with sub, aud, exp, and iat or nbf; get one from the account service",
   algorithm: "the token must be signed with EdDSA and have no critical extensions",
-  unknown_key: "the token's kid names no issuer in this fleet's charter; get a new one",
+  unknown_key:
+    "the token's kid is missing, or names no issuer in this fleet's charter; check the account service's key",
   forged: "the token's signature is wrong; get one from the account service",
   other_fleet: "the token is for another fleet; check the fleet file",
   other_account:
     "the token is for another account, so nothing was sent; do not change the account to match it",
   expired: "the token has expired; get a new one",
   early: "the token is not valid yet; check the account service's clock",
-  long_lived: "the token lasts for more than 24 hours; issue shorter ones",
+  long_lived: "the token lasts for more than 24 hours; issue shorter ones, with times in seconds",
   bad_scope:
     "a scope must list some of status, enroll, recover, change, erase, reset, delete and move, with one space between them",
   out_of_scope: "the token's scope does not allow this call; get one that does from the account service",
@@ -113,7 +122,10 @@ export const awaitsAMove = (outcome: Outcome): boolean =>
 export const isOutOfScope = (outcome: Outcome): boolean =>
   outcome.result === "denied" && outcome.reason === DENIALS.out_of_scope;
 
-export const denied = (denial: Denial): Failure => ({ result: "denied", reason: DENIALS[denial] });
+export const denied = (denial: Denial | BadCredentials): Failure => ({
+  result: "denied",
+  reason: DENIALS[denial],
+});
 export const objected = (objection: Objection): Failure => ({
   result: "invalid",
   reason: OBJECTIONS[objection],

@@ -38,3 +38,20 @@ test("a token may name its fleet in upper case, as it may for a box", () => {
     "object",
   );
 });
+
+test("credentials that cannot be read are told the true cause", () => {
+  const word = credentialsWith(PEPPER);
+  for (const [text, cause] of [
+    [" \n", "empty"],
+    [`"${word}"`, "stray"],
+    [`Bearer ${word}`, "stray"],
+    [word.replace("~", "\n~"), "stray"],
+    [word.split("~")[1]!, "parts"],
+    [word.slice(4), "pass"],
+    [word + "x".repeat(1500), "too_long"],
+    [word.replace(/[\w-]*$/, ""), "algorithm"],
+    [word.replace(/\..*\./, ".e30."), "malformed"],
+  ] as const) {
+    assert.equal(parseCredentials(text, OWNER), cause);
+  }
+});

@@ -124,13 +124,9 @@ pub async fn found(args: Found) -> Result<ExitCode> {
         }
         (_, Some(parts)) => {
             let file = parts.found().await?;
-            if let Ok(FleetFile { fleet, serial, .. }) = files::read(&parts.out) {
-                ensure!(
-                    fleet != file.fleet || serial == 0,
-                    "the fleet is founded already, and {} is its later file, of amendment {serial}; keep that",
-                    parts.out.display()
-                );
-            }
+            crate::orders::check_replaces_nothing(&parts.out, &file).context(
+                "the fleet is founded, but its file was not written; this may be run again",
+            )?;
             files::publish(&parts.out, &file)?;
             println!(
                 "founded fleet {}; it is closed until the custodians sign `hushvault order propose ... reopen`",

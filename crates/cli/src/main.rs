@@ -11,6 +11,7 @@ mod bench;
 mod ceremony;
 #[cfg(feature = "lab")]
 mod check;
+mod config;
 mod events;
 mod help;
 mod hosts;
@@ -101,6 +102,9 @@ enum Command {
     /// See how a running fleet stands, or restart it.
     #[command(subcommand)]
     Fleet(operate::Command),
+    /// Change a list in the servers' configs, in this folder and on their machines.
+    #[command(subcommand)]
+    Config(config::Command),
     /// Fetch the signed fleet file that the custodians last ordered, for gateways to serve to phones.
     FleetFile(orders::FleetFileArgs),
     /// Recover a test account through each site all the time, and serve the results to Prometheus.
@@ -136,6 +140,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Tpm(command) => tpm::run(command),
         Command::Reopen(args) => ceremony::reopen(args),
         Command::Fleet(command) => operate::run(command),
+        Command::Config(command) => config::run(command),
         Command::FleetFile(args) => orders::fleet_file(args),
         Command::Probe(args) => probe::run(args),
         Command::Completions { shell } => help::completions(Cli::command(), shell),

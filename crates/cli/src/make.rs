@@ -172,7 +172,8 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
 }
 
 fn successor(new: &Path, old: &Path, file: &Path) -> Result<()> {
-    let (mut new, old): (FleetFile, FleetFile) = (files::read(new)?, files::read(old)?);
+    let (mut new, old): (FleetFile, FleetFile) =
+        (files::read_edited(new)?, files::read_edited(old)?);
     ensure!(
         new.predecessor.is_none(),
         "the new fleet's file names a predecessor already; give the one from its founding"

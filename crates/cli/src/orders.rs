@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
+use hushvault_client::later_file;
 use hushvault_client::transport::System;
 use hushvault_kernel::amendment::{Inheritance, Provision};
 use hushvault_kernel::edition::Edition;
@@ -91,7 +92,7 @@ impl Warnings {
             "nothing was written, since {}. If you mean it, add --despite-warnings",
             review.warnings.join("; and ")
         );
-        files::publish(path, order)
+        files::publish_in_kind(path, order)
     }
 }
 
@@ -357,7 +358,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
             least_version,
         } => Provision::Releases(crate::tpm::approvals(releases, least_version)),
         Proposal::FleetFile { like } => {
-            let file: FleetFile = files::read(&like)?;
+            let file: FleetFile = files::read_edited(&like)?;
             Client::allowing_test_fleets(file.clone(), System)
                 .context("no client could use this file")?;
             Provision::FleetFile(Edition {
@@ -408,7 +409,7 @@ pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
                 .statement(&nonce, after)
                 .await
                 .context("the box gave no statement")?;
-            files::publish(&file, &signed)?;
+            files::publish_in_kind(&file, &signed)?;
         }
         StatementCommand::Verify { fleet, nonce, file } => {
             let (FleetFile { serial, .. }, statement) = vouch_for(&fleet, &files::read(&file)?)?;
@@ -443,16 +444,46 @@ pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
         .fleet_file()
         .await
         .context("the box gave no fleet file")?;
-    let file = hushvault_client::later_file::verify(&signed, &files::read(&args.fleet)?)
+    let file = later_file::verify(&signed, &files::read(&args.fleet)?)
         .context("the box's fleet file is no good")?;
+    if let Some(plain) = &args.plain {
+        ensure!(*plain != args.out, "--plain and --out must name two files");
+        check_replaces_nothing(plain, &file)?;
+    }
+    let earlier = files::replaceable(&args.out)?.map(|it| later_file::verify(&it, &file));
+    ensure!(
+        !matches!(earlier, Some(Ok(it)) if it.serial > file.serial),
+        "{} is a later file than this box has, and was kept; ask a box that is ready",
+        args.out.display()
+    );
     files::publish(&args.out, &signed)?;
-    args.plain
-        .iter()
-        .try_for_each(|plain| files::publish(plain, &file))?;
+    (args.plain.iter()).try_for_each(|plain| files::publish(plain, &file))?;
     println!(
         "this is the fleet file of amendment {}; copy {} to every gateway",
         file.serial,
         args.out.display()
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// A fleet file may take the place only of one that has nothing which it lacks.
+pub fn check_replaces_nothing(path: &Path, new: &FleetFile) -> Result<()> {
+    let Some(old) = files::replaceable::<FleetFile>(path)? else {
+        return Ok(());
+    };
+    let path = path.display();
+    ensure!(
+        old.fleet == new.fleet,
+        "{path} is the file of another fleet. It was kept: name another"
+    );
+    ensure!(
+        old.serial <= new.serial,
+        "the fleet is founded already, and {path} is its later file, of amendment {}; keep that",
+        old.serial
+    );
+    ensure!(
+        old.predecessor.is_none(),
+        "{path} names a predecessor, and the new file does not. Name another, and give that to `make successor`"
+    );
+    Ok(())
 }

@@ -275,7 +275,7 @@ impl Args {
             self.credentials()?
                 .trim()
                 .parse()
-                .map_err(BadAccount::Token),
+                .map_err(BadAccount::Credentials),
         );
         let mut account = match credentials
             .and_then(|it| client.account(self.account.as_str(), it, self.options()))
@@ -405,7 +405,8 @@ impl Args {
         let json =
             std::fs::read(&file).with_context(|| format!("cannot read the fleet file {path}"))?;
         let fleet =
-            FleetFile::from_json(json).with_context(|| format!("{path} is not a fleet.json"))?;
+            FleetFile::from_json(&json).with_context(|| format!("{path} is not a fleet.json"))?;
+        hushvault_ops::files::refuse_unknown_fields::<FleetFile>(&file, &json)?;
         // A file that still lies in its lab folder, beside every key of its fleet, is no app's.
         #[cfg(feature = "lab")]
         if Folder::at(&file.with_file_name("."))?.is_laid_out() {

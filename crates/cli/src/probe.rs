@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hushvault_ops::files;
 use hushvault_ops::probe::Prober;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -49,8 +48,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if let Some(address) = args.listen {
         // As a box and a gateway do, it outlives this signal.
         let _hangup = signal(SignalKind::hangup())?;
-        let listener = TcpListener::bind(address)
-            .await
+        let listener = hushvault_link::listen::tcp(address)
             .with_context(|| format!("cannot listen on {address}"))?;
         prober.run(every, listener).await;
     } else {

@@ -39,7 +39,7 @@ pub mod spare_key;
 mod spelling;
 mod strength;
 
-pub use hushvault_edge::pass::Credentials;
+pub use hushvault_edge::pass::{BadCredentials, Credentials};
 pub use hushvault_edge::password::{BackupKey, Spelling, Stretched};
 pub use hushvault_protocol::AccountId;
 pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};

@@ -9,7 +9,6 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use hushvault_protocol::symmetric::mac;
-use hushvault_protocol::token::Denial;
 use hushvault_protocol::{public_bytes, secret_bytes, text};
 use zeroize::Zeroizing;
 
@@ -85,33 +84,66 @@ pub struct Credentials {
     pub predecessor: Option<Box<Credentials>>,
 }
 
-impl FromStr for Credentials {
-    type Err = Denial;
+/// Why a text is not credentials. No message quotes it, since it may hold a pepper.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadCredentials {
+    #[error("the credentials are empty; get them from the account service")]
+    Empty,
+    #[error(
+        "the credentials hold a quote, a space, a line break, padding or another stray character; give the one word from the account service"
+    )]
+    Stray,
+    #[error(
+        "the credentials are not a pass and a JWT with a ~ between them; get all of them from the account service"
+    )]
+    Parts,
+    #[error(
+        "the credentials' part before the ~ is not 48 or 80 bytes in base64url; check the account service"
+    )]
+    Pass,
+    #[error("the token is over {MAX_TOKEN} bytes long; issue one with fewer claims")]
+    TooLong,
+}
 
-    fn from_str(word: &str) -> Result<Self, Denial> {
-        let parse = |word, predecessor| {
-            let (head, token) = str::split_once(word, '~')?;
-            let bytes = Zeroizing::new(BASE64.decode(head).ok()?);
-            let (pass, rest) = bytes.split_first_chunk()?;
-            let (key, pepper) = rest.split_first_chunk()?;
-            (token.len() <= MAX_TOKEN).then_some(Self {
-                pass: Pass(*pass),
-                key: PassKey(*key),
-                pepper: match pepper {
-                    [] => None,
-                    bytes => Some(Pepper::new(bytes.try_into().ok()?)),
-                },
-                token: token.into(),
-                predecessor,
-            })
-        };
+impl FromStr for Credentials {
+    type Err = BadCredentials;
+
+    fn from_str(word: &str) -> Result<Self, BadCredentials> {
         let word = text::word(word);
+        let is_at_home = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.~,".contains(&byte);
         let parsed = match word.split_once(',') {
-            Some((new, old)) => parse(old, None).and_then(|old| parse(new, Some(Box::new(old)))),
-            None => parse(word, None),
+            _ if word.is_empty() => return Err(BadCredentials::Empty),
+            Some((new, old)) => one(old, None).and_then(|old| one(new, Some(Box::new(old)))),
+            None => one(word, None),
         };
-        parsed.ok_or(Denial::Malformed)
+        parsed.map_err(|why| match word.bytes().all(is_at_home) {
+            true => why,
+            false => BadCredentials::Stray,
+        })
     }
+}
+
+fn one(word: &str, predecessor: Option<Box<Credentials>>) -> Result<Credentials, BadCredentials> {
+    let (head, token) = word.split_once('~').ok_or(BadCredentials::Parts)?;
+    if token.len() > MAX_TOKEN {
+        return Err(BadCredentials::TooLong);
+    }
+    let parse = || {
+        let bytes = Zeroizing::new(BASE64.decode(head).ok()?);
+        let (pass, rest) = bytes.split_first_chunk()?;
+        let (key, pepper) = rest.split_first_chunk()?;
+        Some(Credentials {
+            pass: Pass(*pass),
+            key: PassKey(*key),
+            pepper: match pepper {
+                [] => None,
+                bytes => Some(Pepper::new(bytes.try_into().ok()?)),
+            },
+            token: token.into(),
+            predecessor,
+        })
+    };
+    parse().ok_or(BadCredentials::Pass)
 }
 
 impl Credentials {

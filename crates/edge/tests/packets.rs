@@ -1,7 +1,7 @@
 //! What a gateway sees: packets, passes and the frames of a link.
 
 use hushvault_edge::packet::{CallId, MAX_DATAGRAM, Packer, Packet, ReplyExt};
-use hushvault_edge::pass::{Credentials, Pass, PassSecret};
+use hushvault_edge::pass::{BadCredentials, Credentials, Pass, PassSecret};
 use hushvault_link::{self as link, BadFrame, ToBox};
 use hushvault_protocol::envelope::{MAX_CALL, SealedAnswer};
 use hushvault_protocol::wire::Reply;
@@ -60,13 +60,20 @@ fn credentials_are_one_word_and_a_pass_lasts_at_least_as_long_as_asked() {
         (read.pass.expiry_unix_s(), read.expose()),
         (1020, word.clone())
     );
-    for bad in [
-        "a.b.c",
-        "~a.b.c",
-        &word[4..],
-        &format!("{word}{}", "x".repeat(1500)),
+    for (bad, why) in [
+        (" \n", BadCredentials::Empty),
+        ("a.b.c", BadCredentials::Parts),
+        ("~a.b.c", BadCredentials::Pass),
+        (&word[4..], BadCredentials::Pass),
+        (
+            &format!("{word}{}", "x".repeat(1500)),
+            BadCredentials::TooLong,
+        ),
+        (&format!("\"{word}\""), BadCredentials::Stray),
+        (&format!("Bearer {word}"), BadCredentials::Stray),
+        (&word.replace('~', "=~"), BadCredentials::Stray),
     ] {
-        assert!(bad.parse::<Credentials>().is_err());
+        assert_eq!(bad.parse::<Credentials>().err(), Some(why));
     }
 }
 

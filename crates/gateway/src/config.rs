@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use hushvault_link::dial::VACANT;
+use hushvault_link::dial::{VACANT, is_address};
 use hushvault_protocol::text;
 use serde::{Deserialize, Serialize};
 
@@ -86,7 +86,7 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
+    pub fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
         let parsed = toml::from_str(&text::clean(bytes)?).map_err(text::without_keys);
         let config: Self = parsed.map_err(anyhow::Error::msg)?;
         config.validate().map(|()| config)
@@ -116,14 +116,14 @@ impl Config {
             ..
         } = self.listen;
         ensure!(
-            (1..=255).contains(&self.boxes.len()),
+            self.boxes.len() <= 255 && self.boxes.iter().any(|it| it != VACANT),
             "`boxes` needs 1 to 255 addresses"
         );
         for address in self.boxes.iter().filter(|it| *it != VACANT) {
-            let has_port = address
-                .rsplit_once(':')
-                .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-            ensure!(has_port, "the box `{address}` is not of the form host:port");
+            ensure!(
+                is_address(address),
+                "the box `{address}` is not of the form host:port"
+            );
         }
         ensure!(
             https.or(http).or(datagrams).is_some(),

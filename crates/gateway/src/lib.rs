@@ -11,6 +11,7 @@ mod config;
 mod datagrams;
 mod heap;
 mod hub;
+mod installing;
 mod links;
 pub mod passes;
 pub mod policy;
@@ -35,6 +36,7 @@ use self::admin::Admin;
 pub use self::config::{Config, Listen, Tls};
 use self::datagrams::Ports;
 use self::hub::Hub;
+pub use self::installing::config_to_install;
 use self::links::Dialer;
 use self::passes::Passes;
 use self::policy::Policy;
@@ -91,7 +93,8 @@ async fn serve(
     let hub = start_pump(config, &dialer)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
-    let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
+    let listen =
+        |address| hushvault_link::listen::tcp(address).with_context(|| cannot_listen(address));
     for (address, tls) in [
         (config.listen.https, tls.clone()),
         (config.listen.http, None),

@@ -32,6 +32,12 @@ const MAX_UNWRITTEN: usize = 2 * link::MAX_UNDER_WAY * MAX_CALL;
 /// The room that an empty buffer keeps. A crowd leaves megabytes on every link.
 const KEPT_BYTES: usize = 64 << 10;
 
+pub fn parse_key(json: &[u8]) -> anyhow::Result<LinkKey> {
+    // The parser's own message might quote the secret.
+    let key = serde_json::from_slice(json).ok();
+    key.context("it must be a key from `hushvault make gateway`")
+}
+
 /// Makes the links, under this gateway's key.
 pub struct Dialer {
     pub key: Arc<Reloaded<LinkKey>>,
@@ -43,11 +49,7 @@ pub struct Dialer {
 
 impl Dialer {
     pub fn new(config: &Config, file: &Path) -> anyhow::Result<Arc<Self>> {
-        let key = Reloaded::watch([config.link_key.clone()], |[json], _| {
-            // The parser's own message might quote the secret.
-            let key = serde_json::from_slice::<LinkKey>(json).ok();
-            key.context("it must be a key from `hushvault make gateway`")
-        })?;
+        let key = Reloaded::watch([config.link_key.clone()], |[json], _| parse_key(json))?;
         let unknown_to = (0..Seat::MAX).map(|_| false.into()).collect();
         let config = Reloaded::watch([file.into()], |[toml], _| Config::parse(toml))?;
         Ok(Arc::new(Self {

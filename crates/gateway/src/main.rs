@@ -1,5 +1,6 @@
 //! `hushvault-gateway`: one gateway, in the foreground.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -25,6 +26,12 @@ struct Arguments {
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
+    /// Serve nothing: check that the config and its secrets may replace those in this folder, and print the config
+    #[arg(long, value_name = "FOLDER", requires = "site")]
+    install_in: Option<PathBuf>,
+    /// The site to put in the printed config
+    #[arg(long, requires = "install_in")]
+    site: Option<u8>,
 }
 
 fn version() -> &'static str {
@@ -40,6 +47,10 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if let Some((folder, site)) = arguments.install_in.zip(arguments.site) {
+        let config = hushvault_gateway::config_to_install(&arguments.config, site, &folder)?;
+        return Ok(std::io::stdout().write_all(config.as_bytes())?);
+    }
     // A gateway that has lost a thread must not look alive. Phones turn to the next one.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!("{panic}");

@@ -37,6 +37,12 @@ impl Passes {
         Ok(Self(secrets))
     }
 
+    /// The last secret is the newest.
+    pub(crate) fn keeps_newest_of(&self, earlier: &Self) -> bool {
+        let is_kept = |newest: &PassSecret| self.0.iter().any(|it| it.expose() == newest.expose());
+        earlier.0.last().is_none_or(is_kept)
+    }
+
     /// Its source may be forged, to aim our reply at a victim. So one that could earn an answer must be at
     /// least as long as that answer and its acknowledgement. A hint is shorter than any packet.
     pub fn check_datagram<'a>(&self, bytes: &'a [u8], unix_s: u64) -> Checked<'a> {

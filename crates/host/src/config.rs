@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hushvault_link::dial::VACANT;
+use hushvault_link::dial::{VACANT, is_address};
 use hushvault_link::handshake::GatewayId;
 use hushvault_platform::{Offer, TpmConfig};
 use hushvault_protocol::FleetId;
@@ -89,8 +89,7 @@ impl Config {
             .and_then(|bytes| Ok(hushvault_protocol::text::clean(&bytes)?))
             .map_err(|error| ConfigError::Unreadable(path.into(), error))?;
         let wrong = |why| ConfigError::Wrong(path.into(), why);
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|error| wrong(hushvault_protocol::text::without_keys(error)))?;
+        let mut config = Self::parse(&text).map_err(wrong)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.chip, &mut config.disk]
             .into_iter()
@@ -105,8 +104,15 @@ impl Config {
         {
             *path = folder.join(&path);
         }
+        // Again, since a relative path may now lie within an absolute one.
         config.validate().map_err(wrong)?;
         Ok(config)
+    }
+
+    /// Relative paths stay as they are.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let config: Self = toml::from_str(text).map_err(hushvault_protocol::text::without_keys)?;
+        config.validate().map(|()| config)
     }
 
     /// Rereads the file for ever, on a thread of its own, since a slow disk must not hold up the vault's.
@@ -206,8 +212,7 @@ impl Config {
             return Err("`peers` needs 1 to 255 addresses".into());
         }
         for peer in peers {
-            let port = peer.rsplit_once(':').map_or("", |(_, port)| port);
-            if port.parse::<u16>().is_err() {
+            if !is_address(peer) {
                 return Err(format!("the peer `{peer}` is not of the form host:port"));
             }
         }
@@ -216,6 +221,9 @@ impl Config {
         }
         if self.chip.starts_with(&self.disk) {
             return Err("`chip` must lie outside `disk`, which may be wiped".into());
+        }
+        if (self.chip_key.as_ref()).is_some_and(|key| key.starts_with(&self.disk)) {
+            return Err("`chip_key` must lie outside `disk`, which may be wiped".into());
         }
         within("tick_ms", self.tick_ms, 1, 1000)?;
         within("batch_ms", self.batch_ms, 0, 1000)?;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use hushvault_link::dial::Name;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::tuning::LISTEN_BACKLOG;
@@ -18,7 +18,7 @@ pub struct Port(std::net::TcpListener);
 
 impl Port {
     pub fn bind(address: SocketAddr, patience: Duration) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        let socket = hushvault_link::listen::socket_for(address, Type::STREAM)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         // Accepted connections inherit this, which saves two system calls on each.

@@ -37,6 +37,26 @@ fn a_wrong_config_is_told_which_field_is_wrong() {
         (format!("guesses = 11\n{}", example()), "guesses"),
         (format!("tick_ms = 0\n{}", example()), "tick_ms"),
         (format!("workers = 0\n{}", example()), "workers"),
+        (
+            example().replace("box-1.example:7001", ":7001"),
+            "host:port",
+        ),
+        (
+            example().replace("box-1.example:7001", "box-1.example:0"),
+            "host:port",
+        ),
+        (
+            example().replace("box-1.example", "tcp://box-1.example"),
+            "host:port",
+        ),
+        (
+            example().replace("box-1.example", " box-1.example"),
+            "host:port",
+        ),
+        (
+            example().replace("/run/credentials", "/var/lib/hushvault"),
+            "`chip_key` must lie outside",
+        ),
         (example().replace("disk =", "# disk ="), "disk"),
         (
             example().replace("box-1.example:7001", "box-1.example"),

@@ -16,6 +16,16 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 type Found = io::Result<Vec<SocketAddr>>;
 
+/// Whether this has the form `host:port`. No resolver would ever find what does not.
+pub fn is_address(address: &str) -> bool {
+    let of_a_host = |it: char| it.is_ascii_alphanumeric() || "[]_.:%-".contains(it);
+    address.rsplit_once(':').is_some_and(|(host, port)| {
+        let has_ports_twice = host.matches(':').count() == 1;
+        let is_host = !host.is_empty() && host.chars().all(of_a_host) && !has_ports_twice;
+        is_host && port.parse::<std::num::NonZeroU16>().is_ok()
+    })
+}
+
 /// A `host:port` that is dialled again and again. While name servers are slow or down, it stays where it last was.
 pub struct Name {
     name: String,

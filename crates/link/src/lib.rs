@@ -26,6 +26,7 @@ pub mod dial;
 pub mod files;
 pub mod greeting;
 pub mod handshake;
+pub mod listen;
 pub mod log;
 pub mod queue;
 pub mod tags;

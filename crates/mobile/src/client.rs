@@ -88,10 +88,9 @@ impl From<BadFleet> for SetupError {
 impl From<BadAccount> for SetupError {
     fn from(error: BadAccount) -> Self {
         let reason = error.to_string();
-        if let BadAccount::Token(_) | BadAccount::Pepper | BadAccount::Predecessor = error {
-            Self::Denied(reason)
-        } else {
-            Self::Invalid(reason)
+        match error {
+            BadAccount::Name(_) | BadAccount::Site(_) => Self::Invalid(reason),
+            _ => Self::Denied(reason),
         }
     }
 }

@@ -35,7 +35,7 @@ impl Client {
                 .collect();
             let (generation, earlier) = (
                 generation.cast_unsigned(),
-                earlier.map_err(BadAccount::Token)?,
+                earlier.map_err(BadAccount::from)?,
             );
             self.0
                 .name_in_generation(&name, generation, earlier, options.into())

@@ -96,9 +96,32 @@ impl Admins {
 
     /// The report of the box that knows most amendments, with the first of those `after` a serial.
     pub async fn latest_report(&self, after: Option<u32>) -> Option<(SignedFile<Report>, Report)> {
-        let reports = self.signed_reports(after).await.into_iter();
-        reports.max_by_key(|(_, it)| (it.status.in_force.serial(), it.status.in_force.revision))
+        latest(self.signed_reports(after).await)
     }
+
+    /// The same, to draft an order on. A box that is behind, as on an emptied disk, knows only an old charter. So it
+    /// takes a box that is ready, or a majority whose disks hold all that they have acknowledged.
+    pub async fn current_report(&self) -> anyhow::Result<Option<(SignedFile<Report>, Report)>> {
+        let reports = self.signed_reports(None).await;
+        let boxes = one_for_each_seat(reports.iter().map(|(_, it)| it.status.clone()));
+        let Some((signed, report)) = latest(reports) else {
+            return Ok(None);
+        };
+        let is_sound = |it: &&Status| it.logs[0].copy >= it.marks.logs[0];
+        anyhow::ensure!(
+            boxes.iter().any(|it| it.ready)
+                || boxes.iter().filter(is_sound).count()
+                    >= report.status.in_force.charter.majority(),
+            "no box that answers is ready, and too few have their disks to tell which orders are in force; \
+             list every box in --admins, and start those that are down"
+        );
+        Ok(Some((signed, report)))
+    }
+}
+
+fn latest(reports: Vec<(SignedFile<Report>, Report)>) -> Option<(SignedFile<Report>, Report)> {
+    let reports = reports.into_iter();
+    reports.max_by_key(|(_, it)| (it.status.in_force.serial(), it.status.in_force.revision))
 }
 
 /// The report, if the root of the fleet with that id signed it.

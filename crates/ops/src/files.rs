@@ -17,6 +17,27 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse(path, &read_bytes(path)?)
 }
 
+/// For a file that a person may have edited, in which a misspelt field would otherwise count as absent.
+pub fn read_edited<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = read_bytes(path)?;
+    let value = parse(path, &bytes)?;
+    refuse_unknown_fields::<T>(path, &bytes).map(|()| value)
+}
+
+/// `path` is where the bytes came from.
+pub fn refuse_unknown_fields<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<()> {
+    let mut json = serde_json::Deserializer::from_str(text::decode(bytes)?);
+    let mut unknown = Vec::new();
+    serde_ignored::deserialize::<_, _, T>(&mut json, |it| unknown.push(it.to_string()))?;
+    ensure!(
+        unknown.is_empty(),
+        "{} has unknown fields, so check their spelling: {:?}",
+        path.display(),
+        text::without_keys(unknown.join(", "))
+    );
+    Ok(())
+}
+
 pub fn read_bytes(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
     let bytes = std::fs::read(path).map(Zeroizing::new);
     bytes.with_context(|| cannot_read(path))
@@ -47,12 +68,37 @@ pub fn parse<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
 /// Replaces the file in one step, so that neither a script nor a power cut finds half of it. It writes through no link:
 /// the draft is a new file with a random name, and renaming replaces a link itself.
 pub fn publish(path: &Path, value: &impl Serialize) -> Result<()> {
+    publish_text(path, &text(value)?)
+}
+
+/// For a path that a person gave. It replaces only an earlier file of the same kind, so that no slip costs a key.
+pub fn publish_in_kind<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
+    replaceable::<T>(path)?;
+    publish(path, value)
+}
+
+/// What a file of this kind would replace at `path`. It fails if that is anything else.
+pub fn replaceable<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let refusal = || {
+        let path = path.display();
+        format!("{path} exists, and is damaged or another kind of file. It was kept: name another")
+    };
+    match std::fs::symlink_metadata(path) {
+        // Only the link itself is replaced.
+        Ok(found) if found.is_symlink() => Ok(path.is_file().then(|| read(path).ok()).flatten()),
+        Ok(found) if !found.is_file() => Err(anyhow!(refusal())),
+        Ok(found) if found.len() > 0 => read(path).ok().with_context(refusal).map(Some),
+        _ => Ok(None),
+    }
+}
+
+pub fn publish_text(path: &Path, text: &str) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let mut draft = tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(path.parent().context("it is no file")?)?;
-        draft.write_all(text(value)?.as_bytes())?;
+        draft.write_all(text.as_bytes())?;
         draft.as_file().sync_all()?;
         draft.persist(&path).map_err(|failure| failure.error)?;
         Ok(sync_folder(&path)?)

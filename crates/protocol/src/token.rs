@@ -62,7 +62,9 @@ pub enum Denial {
     Malformed,
     #[error("the token must be signed with Ed25519 (EdDSA) and have no critical extensions")]
     Algorithm,
-    #[error("the token's kid names no issuer in this fleet's charter; get a new one")]
+    #[error(
+        "the token's kid is missing, or names no issuer in this fleet's charter; check the account service's key"
+    )]
     UnknownKey,
     #[error("the token's signature is wrong; get one from the account service")]
     Forged,
@@ -76,7 +78,7 @@ pub enum Denial {
     Expired,
     #[error("the token is not valid yet; check the account service's clock")]
     Early,
-    #[error("the token lasts for more than 24 hours; issue shorter ones")]
+    #[error("the token lasts for more than 24 hours; issue shorter ones, with times in seconds")]
     LongLived,
     #[error(
         "a scope must list some of status, enroll, recover, change, erase, reset, delete and move, with one space between them"

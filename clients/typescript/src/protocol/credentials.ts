@@ -15,21 +15,32 @@ export type Credentials = {
   pepperTag?: unknown;
 };
 
+/** Why a text is not credentials. */
+export type BadCredentials = "empty" | "stray" | "parts" | "pass" | "too_long";
+
 const MAX_TOKEN = 1500;
 
 const fromBase64Url = (text: string): Uint8Array =>
   Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (char) => char.charCodeAt(0));
 
 /** Checks that the token claims to be this owner's. Only a box can tell whether it is genuine. */
-export function parseCredentials(word: string, owner: Owner): Credentials | Denial {
-  const [, pass, token, claims] =
-    /^([\w-]{64}|[\w-]{107})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word.trim()) ?? [];
-  if (!pass || !token || !claims || token.length > MAX_TOKEN) return "malformed";
+export function parseCredentials(text: string, owner: Owner): Credentials | BadCredentials | Denial {
+  const word = text.trim();
+  if (word === "") return "empty";
+  const [pass = "", token, ...more] = word.split("~");
+  if (/[^\w.~-]/.test(word) || more.length > 0) return "stray";
+  if (token === undefined) return "parts";
+  if (token.length > MAX_TOKEN) return "too_long";
+  if (!/^([\w-]{64}|[\w-]{107})$/.test(pass)) return "pass";
+  const [, claims, signature] = /^[\w-]+\.([\w-]+)\.([\w-]*)$/.exec(token) ?? [];
+  if (!claims) return "malformed";
+  if (!signature) return "algorithm";
   let words: string[] | undefined;
   let pepperTag: unknown;
   try {
     const json = new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims));
     const { sub, aud, scope, pepper_tag } = JSON.parse(json) as Record<string, unknown>;
+    if (typeof sub !== "string" || aud === undefined) return "malformed";
     const fleets = [aud].flat().map((it) => typeof it === "string" && it.toLowerCase());
     if (!fleets.includes(bytesToHex(owner.fleet))) return "other_fleet";
     if (sub !== owner.account) return "other_account";

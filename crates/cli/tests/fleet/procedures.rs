@@ -1,11 +1,13 @@
 //! The documents' own lines, run by a shell. Each machine is a folder, which `ssh` and `scp` reach if it is there.
 
 mod closed_pipes;
+mod host_upkeep;
 mod replaced_orders;
 mod saved_files;
 mod seats;
 mod stolen_box;
 mod successor;
+mod true_reports;
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -59,8 +61,9 @@ const STUBS: [(&str, &str); 15] = [
     ("mountpoint", ""),
     (
         "systemd-creds",
-        r#"[ "$4" = - ] || exec > "$4"
-        [ "$1" = encrypt ] && { pwd; base64; } || { grep -qx "$PWD" "$3" && sed 1d "$3" | base64 -d; }"#,
+        r#"verb=$1; shift $(($# - 2))
+        [ "$2" = - ] || exec > "$2"
+        [ "$verb" = encrypt ] && { pwd; base64; } || cat "$1" | { read -r machine && [ "$machine" = "$PWD" ] && base64 -d; }"#,
     ),
     ("sysctl", ""),
     ("curl", ""),
@@ -109,6 +112,7 @@ impl<'a> Desk<'a> {
             "install",
             "install-gateway",
             "gateway-keys",
+            "keep-chips",
             "lines",
             "list-boxes",
             "tunnels",
@@ -116,9 +120,12 @@ impl<'a> Desk<'a> {
             symlink(repository("deploy").join(script), path.join(script)).unwrap();
         }
         let desk = Self(path);
-        let files = "touch config.toml hushvault-box hushvault.service \
-                     gateway.toml hushvault-gateway hushvault-gateway.service certificate.pem key.pem";
-        stdout_of(desk.run(files));
+        stdout_of(desk.run(&format!(
+            r#"touch hushvault-box hushvault.service hushvault-gateway.service certificate.pem key.pem
+            printf '#!/bin/sh\nexec %s "$@"' "'{}'" > hushvault-gateway && cp '{}'/*.toml ."#,
+            hushvault_gateway().get_program().display(),
+            repository("deploy/five-sites").display()
+        )));
         desk
     }
 

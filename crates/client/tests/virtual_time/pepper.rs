@@ -73,7 +73,10 @@ fn credentials_with_a_pepper_after_the_first_tilde_are_never_sent() {
         format!("{word} # {in_hex}"),
     ] {
         let refusal = session(fleet_file(), garbled.parse().unwrap()).err();
-        assert!(matches!(refusal, Some(BadAccount::Token(_))), "{garbled}");
+        assert!(
+            matches!(refusal, Some(BadAccount::Credentials(_))),
+            "{garbled}"
+        );
     }
 }
 

@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hushvault_edge::packet::layout;
+use hushvault_link::listen::socket_for;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, Socket, Type};
+use socket2::Type;
 
 use crate::hub::{Hub, Way};
 use crate::policy::{Batch, Caller, Inbox, Intake, Source};
@@ -48,7 +49,7 @@ struct Port {
 
 impl Port {
     fn bind(address: SocketAddr, buffer: usize) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        let socket = socket_for(address, Type::DGRAM)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(buffer)?;
         socket.set_send_buffer_size(KERNEL_BUFFER)?;
@@ -65,7 +66,9 @@ impl Port {
 impl Ports {
     pub fn bind(mut address: SocketAddr, workers: usize) -> io::Result<Self> {
         // Sharing would hide that another gateway has the port, so first see that it is free.
-        address = UdpSocket::bind(address)?.local_addr()?;
+        let alone = socket_for(address, Type::DGRAM)?;
+        alone.bind(&address.into())?;
+        address = UdpSocket::from(alone).local_addr()?;
         let inbox = |buffer| (0..workers).map(move |_| Port::bind(address, buffer));
         #[cfg_attr(not(target_os = "linux"), expect(unused_mut))]
         let mut sockets = inbox(KERNEL_BUFFER).collect::<io::Result<Vec<_>>>()?;

@@ -47,7 +47,9 @@ impl Boxes {
         (self.seats().zip(&self.listed)).filter_map(|(seat, is_listed)| is_listed.then_some(seat))
     }
 
+    /// A link may come before the list that has its seat.
     pub fn set(&mut self, seat: Seat, health: Option<Health>) {
+        (self.links).resize_with(self.links.len().max(usize::from(seat) + 1), || None);
         self.links[usize::from(seat)] = health;
     }
 

@@ -8,7 +8,6 @@ pub mod tls;
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,7 +16,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite, Interest};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
@@ -37,19 +36,6 @@ const MAX_HEAD: usize = 16 * 1024;
 const MAX_STREAMS: (u32, u32) = (16, 256);
 /// A connection that is told to close has this long to finish its requests.
 pub const CLOSE_WITHIN: Duration = GIVE_UP.saturating_add(Duration::from_secs(1));
-
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }?;
-    socket.set_reuseaddr(true)?;
-    // Accepted connections inherit this.
-    socket.set_nodelay(true)?;
-    socket.bind(address)?;
-    socket.listen(65_535)
-}
 
 /// A packet costs a gateway more than all that it does with a call.
 pub fn save_packets(listener: &TcpListener) -> io::Result<()> {

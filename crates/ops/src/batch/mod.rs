@@ -32,7 +32,11 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct BatchRequest {
+    /// The answer repeats it.
+    #[serde(rename = "id")]
+    _id: Option<serde::de::IgnoredAny>,
     op: Op,
     account: String,
     credentials: Option<String>,
@@ -205,7 +209,9 @@ impl Batch {
             "--resume takes only `delete` and `status`, since a try that is made again may cost a second guess"
         );
         let credentials = match (request.credentials.map(Zeroizing::new), &self.sign_in) {
-            (Some(word), _) => word.parse().map_err(|it| BadAccount::Token(it).to_string()),
+            (Some(word), _) => word
+                .parse()
+                .map_err(|it| BadAccount::Credentials(it).to_string()),
             (None, Some(sign_in)) => sign_in(&AccountId::new(&request.account)?, has_password),
             (None, None) => bail!("each request needs its `credentials`, from the account service"),
         };

@@ -81,7 +81,7 @@ impl OrderFile {
     }
 
     pub async fn propose_amendment(admins: &Admins, change: Provision) -> Result<Self> {
-        let (signed, report) = admins.latest_report(None).await.context(NO_BOX)?;
+        let (signed, report) = admins.current_report().await?.context(NO_BOX)?;
         let in_force = report.status.in_force;
         let order = Amendment {
             fleet: in_force.fleet,

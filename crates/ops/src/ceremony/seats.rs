@@ -271,6 +271,6 @@ pub async fn await_seats(
 }
 
 pub(super) async fn in_force(admins: &Admins) -> Result<InForce> {
-    let latest = admins.latest_report(None).await;
+    let latest = admins.current_report().await?;
     Ok(latest.context(super::papers::NO_BOX)?.1.status.in_force)
 }

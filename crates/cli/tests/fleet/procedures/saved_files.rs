@@ -101,13 +101,13 @@ fn each_gateway_gets_its_site_from_a_list_with_an_empty_line_and_no_final_newlin
     let desk = Desk::at(dir.path());
     let machines = ["g", "h"].map(|name| desk.machine(name));
     fs::write(dir.path().join("gateways"), "\u{feff}g\r\n\r\nh").unwrap();
-    fs::write(dir.path().join("gateway.toml"), as_on_windows("site = 9")).unwrap();
+    save_again(dir.path().join("gateway.toml"), |it| {
+        as_on_windows(&it.replace("\nsite = 0", "\n  site=9"))
+    });
     stdout_of(desk.run(&(step("Gateways", "rand") + &step("Gateways", "while read"))));
-    let config = |it: PathBuf| fs::read_to_string(it.join("etc/hushvault-gateway/gateway.toml"));
-    assert_eq!(
-        machines.map(|it| config(it).unwrap()),
-        ["site = 0\n", "site = 1\n"]
-    );
+    let config = |it: PathBuf| it.join("etc/hushvault-gateway/gateway.toml");
+    let site = |it| hushvault_gateway::Config::load(&config(it)).unwrap().site;
+    assert_eq!(machines.map(site), [0, 1]);
 
     save_again(dir.path().join("gateways"), in_utf_16);
     assert_fails(&desk.run("./lines gateways"), "UTF-16");

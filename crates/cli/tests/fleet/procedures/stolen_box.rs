@@ -18,7 +18,7 @@ async fn a_stolen_box_is_retired_and_every_disk_is_rewritten_under_a_key_that_it
             "export ADMINS={admins} SEAT=4 NEW=new\ntimeout 300 sh <<'END'\n{lines}END"
         )))
     };
-    let hosts = "echo - - - - new > hosts && touch gateways && echo 'peers = []' > config.toml";
+    let hosts = "echo - - - - new > hosts && touch gateways";
     stdout_of(desk.run(hosts));
     follow("new-chip");
     // Only the lower seat of a pair dials, so the last seat gets no link until the others have its address.

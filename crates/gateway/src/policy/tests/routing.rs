@@ -265,3 +265,12 @@ fn a_stopping_gateway_sees_its_calls_through_and_sends_new_ones_away() {
     assert_eq!(world.ask(finish(2)), (Reply::Hint(Hint::NoBox), 0));
     assert_eq!(world.first_reply(1, world.now).0, answer());
 }
+
+#[test]
+fn a_link_may_come_before_the_longer_list_that_names_it() {
+    let mut world = World::new();
+    world.policy.link_up(200, world.now);
+    assert!(world.policy.boxes.get(200).is_some());
+    world.policy.link_down(200, world.now);
+    assert_eq!(world.ask(finish(1)).0, answer());
+}

@@ -1,0 +1,229 @@
+//! A tool does what it reports, whatever form a file has, or fails and names the cause.
+
+use hushvault_box::Config;
+
+use super::*;
+use crate::custodians::{command, order};
+
+const ID: &str = "abcdef0123456789abcdef0123456789abcdef0123456789abcdef0123456789";
+
+/// The shipped config, which lists that id, as several editors and libraries would write it.
+fn spellings() -> Vec<String> {
+    let shipped = fs::read_to_string(repository("deploy/five-sites/config.toml")).unwrap();
+    let plain = shipped.replace("gateways = []", &format!("gateways = [\"{ID}\"]"));
+    vec![
+        plain.replace('"', "'"),
+        plain.replace("\npeers = [", "\n  \"peers\"\t= ["),
+        plain.replace("\ngateways = [", "\n 'gateways'=[ # [old]\n"),
+        plain.replace(ID, &format!("\\u0061{}", &ID[1..])),
+        plain.replace(ID, &format!("{}\", \"{ID}", ID.to_uppercase())),
+        format!("\u{feff}{}", plain.replace('\n', "\r\n")),
+    ]
+}
+
+#[test]
+fn lists_are_changed_however_a_config_spells_them() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let folders = [dir.path().into(), desk.machine("a/etc/hushvault")];
+    let files = folders.map(|it: PathBuf| it.join("config.toml"));
+    desk.machine("b");
+    for config in spellings() {
+        files.iter().for_each(|it| fs::write(it, &config).unwrap());
+        fs::set_permissions(&files[1], fs::Permissions::from_mode(0o640)).unwrap();
+        stdout_of(desk.run(&format!(
+            "echo a - b > hosts && : > gateways && ./list-boxes && ./gateway-keys revoke {ID} a"
+        )));
+        for file in &files {
+            let config = Config::load(file).unwrap();
+            assert_eq!(config.gateways, []);
+            assert_eq!(config.peers, ["a:7001", "-", "b:7001"]);
+            assert_says(&fs::read_to_string(file).unwrap(), "# Open 7000");
+        }
+        assert_eq!(
+            files[1].metadata().unwrap().permissions().mode() & 0o777,
+            0o640
+        );
+    }
+}
+
+#[test]
+fn an_edit_that_would_have_no_effect_fails() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let file = desk.machine("a/etc/hushvault").join("config.toml");
+    let revoke = |rest: &str| desk.run(&format!("./gateway-keys revoke {rest}"));
+    fs::write(&file, &spellings()[0]).unwrap();
+    assert_fails(&revoke(ID), "every box");
+    assert_fails(
+        &revoke(&format!("{} a", "0".repeat(64))),
+        "nothing was revoked",
+    );
+    assert_eq!(revoke("abc a").status.code(), Some(2));
+    desk.machine("bare");
+    assert_fails(&revoke(&format!("{ID} bare")), "it has no config");
+
+    // The box would keep its last list.
+    let broken = format!("worker = 2\n{}", spellings()[0]);
+    fs::write(&file, &broken).unwrap();
+    assert_fails(&revoke(&format!("{ID} a")), "unknown field `worker`");
+    assert_eq!(fs::read_to_string(&file).unwrap(), broken);
+
+    for (hosts, cause) in [
+        ("a,b", "not the name of a machine"),
+        ("\"a\"", "not the name of a machine"),
+        ("a b a", "two seats"),
+        ("bare:7001", "host:port"),
+    ] {
+        let lines = format!("echo '{hosts}' > hosts && : > gateways && ./list-boxes");
+        assert_fails(&desk.run(&lines), cause);
+    }
+}
+
+#[test]
+fn a_config_that_is_cut_short_on_its_way_replaces_nothing() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let file = desk.machine("a/etc/hushvault").join("config.toml");
+    fs::write(&file, &spellings()[0]).unwrap();
+    let lines = format!(
+        "mv stubs/ssh stubs/whole && printf '#!/bin/sh\\nhead -c 100 | whole \"$@\"' > stubs/ssh && chmod +x stubs/ssh
+         ./gateway-keys revoke {ID} a"
+    );
+    assert_fails(&desk.run(&lines), "cannot write");
+    assert_eq!(fs::read_to_string(&file).unwrap(), spellings()[0]);
+    assert_eq!(
+        stdout_of(desk.run("ls machines/a/etc/hushvault")),
+        "config.toml"
+    );
+}
+
+#[test]
+fn a_gateway_is_given_no_files_on_which_it_could_not_start() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let (etc, upgrade) = install_a_gateway(&desk);
+    let installed = || ["passes.json", "gateway.toml"].map(|it| fs::read(etc.join(it)).unwrap());
+    let before = installed();
+    for (file, edit, cause) in [
+        ("passes.json", "s/]/,]/", "a JSON list"),
+        ("gateway.toml", "s/^fleet_file/fleetfile/", "unknown field"),
+    ] {
+        let output = desk.run(&format!(
+            "sed -i.good '{edit}' {file}\n{upgrade}\nmv {file}.good {file}"
+        ));
+        assert_says(&String::from_utf8_lossy(&output.stderr), cause);
+        assert_eq!(installed(), before);
+    }
+    let output = desk.run(&format!("touch machines/g/crashes\n{upgrade}"));
+    assert_says(&String::from_utf8_lossy(&output.stderr), "does not stay up");
+}
+
+#[tokio::test]
+async fn no_output_replaces_a_key_a_share_or_another_fleets_file() {
+    let rig = Rig::on_files().await;
+    let path = |file: &str| rig.folder().path().join(file);
+    stdout_of(order(&rig, "fleet-file --like fleet.json", &FOUNDERS));
+    say(
+        &rig,
+        "pepper split pepper.key --threshold 2 --shares 3 --out shares",
+    );
+    let mut other = rig.folder().fleet_file().unwrap();
+    other.fleet.0[0] ^= 1;
+    hushvault_lab::files::publish(&path("other.json"), &other).unwrap();
+    let admin = &rig.boxes()[0].admin.0;
+    let custodian = say(&rig, "make custodian new.key");
+    let (chip, issuer) = (
+        say(&rig, "make chip --factory factory.key new.chip"),
+        say(&rig, "make issuer new-issuer.key"),
+    );
+    let fetch = format!("fleet-file --fleet fleet.json --admin {admin}");
+    for line in [
+        "order propose --dir . --out FILE rotate".into(),
+        format!("statement fetch --admin {admin} --nonce today FILE"),
+        format!("{fetch} --out FILE"),
+        format!("{fetch} --out signed.json --plain FILE"),
+        format!(
+            "make charter --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer} \
+             --no-pepper --stand-in-chips --despite-warnings FILE"
+        ),
+    ] {
+        for file in [
+            "pepper.key",
+            "custodians/0.key",
+            "factory.key",
+            "shares/1.share",
+            "other.json",
+        ] {
+            let before = fs::read(path(file)).unwrap();
+            assert_fails(&command(&rig, &line.replace("FILE", file)), "It was kept");
+            assert_eq!(fs::read(path(file)).unwrap(), before, "{line}");
+        }
+        // The second run replaces what the first has written.
+        (0..2).for_each(|_| drop(say(&rig, &line.replace("FILE", "fresh"))));
+        fs::remove_file(path("fresh")).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_misspelt_field_is_refused_in_a_fleet_file_and_in_a_request() {
+    let rig = Rig::on_files().await;
+    let path = |file: &str| rig.folder().path().join(file);
+    let edited = fs::read_to_string(path("fleet.json")).unwrap();
+    fs::write(
+        path("like.json"),
+        edited.replacen("\"datagrams\"", "\"datagram\"", 1),
+    )
+    .unwrap();
+    for line in [
+        "order propose --dir . --out order fleet-file --like like.json",
+        "make successor --fleet like.json --predecessor fleet.json app.json",
+        "status --fleet like.json --account ana",
+    ] {
+        assert_fails(&command(&rig, line), "sites.0.0.datagram");
+    }
+    let answer = rig.people().ask_one(with(recover(0), "deadline", 5));
+    assert_says(
+        answer["reason"].as_str().unwrap(),
+        "unknown field `deadline`",
+    );
+}
+
+#[tokio::test]
+async fn no_order_is_drafted_on_the_word_of_an_emptied_box_alone() {
+    let rig = Rig::on_files().await;
+    stdout_of(order(&rig, "top-up --guesses 1000000", &FOUNDERS));
+    rig.boxes().iter().for_each(|one| one.kill());
+    let one = &rig.boxes()[0];
+    one.wipe().unwrap();
+    one.restart().unwrap();
+    eventually("it answers", async || one.status().await.is_ok()).await;
+    let propose = "order propose --dir . --out stale top-up --guesses 2000000";
+    assert_fails(&command(&rig, propose), "which orders are in force");
+}
+
+#[test]
+fn the_rehearsal_refuses_a_fault_that_it_would_not_apply() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let site = |it| format!("[[site]]\nboxes = ['127.0.{it}.1']\ngateways = []\nload = []\n");
+    let machines = format!("judge = '127.0.0.1'\n{}{}", site(1), site(2));
+    fs::write(dir.path().join("machines.toml"), machines).unwrap();
+    for (fields, cause) in [
+        ("target = 'link:0-1'", "cannot apply a fault to `link:0-1`"),
+        ("target = 'site:7'", "no machine is `site:7`"),
+        ("target = 'site:1'\ndelay = 5", "unknown field `delay`"),
+    ] {
+        let workload = format!(
+            "seed = 1\naccounts = 1\n[[phase]]\nname = 'a'\nseconds = 1\n\
+             [[phase.fault]]\nkind = 'slow'\nseconds = 1\n{fields}"
+        );
+        fs::write(dir.path().join("workload.toml"), workload).unwrap();
+        let output = desk.run(&format!(
+            "python3 -B '{}' workload.toml --name a --machines machines.toml --me 127.0.0.1 --binary false \
+             --work work --disk disk --reports reports --patience 1",
+            repository("bench/rehearsal/rehearse.py").display()
+        ));
+        assert_fails(&output, cause);
+    }
+}
