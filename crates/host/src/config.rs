@@ -219,6 +219,10 @@ impl Config {
         if self.gateways.len() > MAX_GATEWAYS {
             return Err(format!("`gateways` may list at most {MAX_GATEWAYS}"));
         }
+        let mut paths = [&self.chip, &self.disk].into_iter().chain(&self.chip_key);
+        if paths.any(|it| it.as_os_str().is_empty()) {
+            return Err("`chip`, `chip_key` and `disk` must not be empty".into());
+        }
         if self.chip.starts_with(&self.disk) {
             return Err("`chip` must lie outside `disk`, which may be wiped".into());
         }

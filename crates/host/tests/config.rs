@@ -57,6 +57,7 @@ fn a_wrong_config_is_told_which_field_is_wrong() {
             example().replace("/run/credentials", "/var/lib/hushvault"),
             "`chip_key` must lie outside",
         ),
+        (example().replace("disk =", "disk = '' #"), "not be empty"),
         (example().replace("disk =", "# disk ="), "disk"),
         (
             example().replace("box-1.example:7001", "box-1.example"),
