@@ -76,6 +76,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Marks in two pairs](marks-in-pairs.md): two syncs before an acknowledgement, and why not one
 - [A chip made of a TPM](tpm-chip.md), and approved releases
 - [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded
+- [A boot image with no way in](boot-image.md): why Linux is built from source, the disk, and the operator's channel
 - [The TPM chip, attacked](tpm-attacked.md): a replayed quote, a false founder, and marks that never grow old
 - [Bounding a rollback on TPMs](bounding-a-rollback.md) to 25 minutes, and keeping retired custodians out of office
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own

@@ -17,7 +17,7 @@ The rule to meet: nothing that an operator controls may change what runs under a
 
 Only the last was built; the others lost by reading. It costs 16 minutes of CPU (88 s on a busy 32 cores), and a list of drivers that operators may have to extend. The image has about 16 MB. A fix to Linux is a new release, as it would be with any of them.
 
-`CMDLINE_OVERRIDE` alone leaves the entry's options in memory for early code to read, and x86 has no way to refuse a second initramfs but `noinitrd` in the stub. So `linux.patch` changes three lines: the stub sees no options, and `INITRAMFS_FORCE` may be set. Each hole is then closed twice.
+`CMDLINE_OVERRIDE` alone leaves the entry's options in memory for early code to read, and x86 has no way to refuse a second initramfs but `noinitrd` in the stub. So `linux.patch` changes three lines: the stub sees no options, and `INITRAMFS_FORCE` may be set. Each hole is then closed twice. Without the patch and those settings, both of the emulator's cases failed: Linux took the entry's initrd, and ran the program that its command line named.
 
 **What no image can do** is stop code that runs before it and is recorded elsewhere. We tried a `Driver####` entry, and [it ran under the approved measurement](bugs/drivers-are-not-in-pcr-4.md). We had guessed that OVMF's built-in shell would go unrecorded too, but it changes PCR 4.
 

@@ -269,6 +269,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Silent callers kept a box from linking with other sites](silent-callers-keep-links-down.md)
 - [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*
 - [A TPM believes its host](a-tpm-believes-its-host.md) \*
+- [A firmware's drivers are not in PCR 4](drivers-are-not-in-pcr-4.md) \*
+- [A hostile drive reaches Linux's ext4 code](a-drive-reaches-ext4.md) \*
 - [A retirement halfway through an upgrade closed the vault](early-retirement-closes-the-vault.md)
 - [A release that was listed twice could stop every box for good](repeated-release-stops-tpms.md)
 - [A box on a TPM could crash as it stopped](crash-at-exit-on-a-tpm.md)

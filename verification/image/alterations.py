@@ -1,11 +1,12 @@
 """What an operator can change about a boot. Each is ignored, or gives another measurement, or starts no box."""
 
 import re
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from machine import DATA_AT, DEPLOY, Machine, run
-from rig import IMAGE, OTHER, attest, host, ok, order_machine, refusal
+from rig import IMAGE, OTHER, attest, config, host, ok, order_machine, refusal
 
 HOSTILE = "rdinit=/e2fsck init=/e2fsck lockdown=none LD_PRELOAD=/data/hostile.so initrd=\\initrd"
 BOOTS = "EFI/BOOT/BOOTX64.EFI"
@@ -103,6 +104,30 @@ def a_crafted_file_system_is_not_mounted(machine: Machine) -> None:
     assert "EXT4-fs" not in machine.console()
 
 
+def a_panic_prints_nothing(machine: Machine) -> None:
+    machine.install(IMAGE)
+    machine.power_on("-no-reboot")
+    runs_as_built(machine)
+    seen = len(machine.console())
+    machine.end_by("mce 0 1 0xb200000000000000 5 0 0")  # a fatal machine check
+    assert not re.search("(?i)panic|RIP|machine check|going down", machine.console()[seen:])
+
+
+def a_box_that_fails_is_started_again_after_five_minutes_with_a_mended_config(machine: Machine) -> None:
+    mended = machine.home / "config.toml"
+    mended.write_text(config())
+    (machine.files / "config.toml").write_text(config() + 'connection = "device:/data/tpm"\n')
+    machine.install(IMAGE)
+    machine.power_on()
+    machine.says("rebooting in")
+    assert "unknown field `connection`" in host("log", machine.address)
+    host("configure", mended, machine.address)
+    time.sleep(200)
+    assert "going down" not in machine.console()
+    machine.says("going down: Restart")
+    attest(machine)
+
+
 def known_issue_a_firmwares_driver_runs_under_the_approved_measurement(machine: Machine) -> None:
     """See journal/bugs/drivers-are-not-in-pcr-4.md. This driver only writes "~~~" to the serial port."""
     source = ".globl start; start: mov $0x3f8, %dx; mov $'~, %al; .rept 3; out %al, %dx; .endr; xor %eax, %eax; ret\n"
@@ -118,6 +143,8 @@ def known_issue_a_firmwares_driver_runs_under_the_approved_measurement(machine: 
 
 
 CASES = [
+    a_box_that_fails_is_started_again_after_five_minutes_with_a_mended_config,
+    a_panic_prints_nothing,
     a_boot_entrys_command_line_and_initrd_are_ignored,
     a_command_line_and_initrd_from_the_firmware_are_ignored,
     add_ons_credentials_and_programs_on_the_disk_are_ignored,

@@ -125,9 +125,13 @@ class Machine:
             process.wait()
 
     def press_power_button(self) -> None:
+        self.end_by("system_powerdown")
+
+    def end_by(self, command: str) -> None:
+        """Gives QEMU a command, and waits until the machine has ended by itself."""
         with socket.socket(socket.AF_UNIX) as monitor:
             monitor.connect(str(self.home / "monitor"))
-            monitor.sendall(b"system_powerdown\n")
+            monitor.sendall(f"{command}\n".encode())
             assert self.processes[0].wait(PATIENCE) == 0
         self.cut_power()
 
