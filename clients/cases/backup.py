@@ -77,6 +77,32 @@ def a_backup_is_turned_on_restored_changed_and_turned_off(home):
 
 
 @case
+def a_prepared_restore_sends_one_call_for_each_password(home):
+    (_, key), device, steps = home.turned_on(), home.device(), []
+    device.done("prepare")
+    device.on_step = lambda kind, _: steps.append(kind)
+    device.expect("retype wrong_password 9", "restore", TYPO)
+    device.expect(f"done {key} 9", "restore", PASSWORD)
+    same(steps, ["finish", "answer", "finish", "answer", "before set", "after set"])
+    device.expect(f"done {key} 9", "status")
+
+
+@case
+def what_changes_after_a_preparation_is_heeded(home):
+    (first, key), second = home.turned_on(), home.device()
+    for device in (first, second):
+        device.done("prepare")
+    first.expect(f"done {key} 10", "change_password", NEW_PASSWORD)
+    first.expect("done", "check_password", NEW_PASSWORD)
+    second.expect(f"done {key} 10", "restore", NEW_PASSWORD)
+    second.done("prepare")
+    first.start(SHORT_MS).on_step = lambda kind, _: kind == "answer"
+    same(first.ask("change_password", PASSWORD).split()[0], "failed")
+    second.store = first.store
+    second.expect("set_password unfinished_password", "restore", NEW_PASSWORD)
+
+
+@case
 def a_device_is_given_no_key_that_another_has_replaced(home):
     (first, key), second = home.turned_on(), home.device()
     second.done("turn_off", PASSWORD)
@@ -111,7 +137,7 @@ def a_reminder_never_approves_a_password_that_another_device_has_replaced(home):
 
 
 @case
-def of_two_changes_that_race_a_reminder_approves_only_the_one_that_stays(home):
+def of_two_changes_that_race_a_reminder_never_approves_the_one_that_lost(home):
     (first, key), second = home.turned_on(), home.device()
     second.done("restore", PASSWORD)
     devices = {first: NEW_PASSWORD, second: kills.LAST_PASSWORD}
@@ -123,7 +149,8 @@ def of_two_changes_that_race_a_reminder_approves_only_the_one_that_stays(home):
         with ThreadPoolExecutor(2) as pool:
             same(list(pool.map(lambda it: it.done("change_password", devices[it]), devices)), [key, key])
         approved = [password for device, password in devices.items() if device.ask("check_password", password) == "done"]
-        same([home.person.vault("recover", password=it) for it in approved], [f"key {key} 10"])
+        # If both were stored, neither device can tell whose came last.
+        assert [home.person.vault("recover", password=it) for it in approved] in ([], [f"key {key} 10"]), approved
 
 
 @case

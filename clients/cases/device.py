@@ -30,7 +30,7 @@ class Person:
             assert self.vault("delete") == "locked"
             self.generation += 1
         earlier = [self._credentials(number, "status") for number in range(self.generation)]
-        return self._credentials(self.generation, self.scope), self.generation, earlier
+        return [self._credentials(self.generation, self.scope), str(self.generation), *earlier]
 
     def vault(self, op, **fields):
         """Asks by a way that has no fault."""
@@ -116,15 +116,15 @@ class Device(contextlib.ExitStack):
     def _step(self, kind, deliver=None):
         return self.on_step(kind, deliver)
 
-    def _answer(self, request, *fields):
+    def _answer(self, request, first, text=None):
         if request == "get":
-            return self.store.get(fields[0])
+            return [self.store[first]] if first in self.store else []
         assert not self._step(f"before {request}")
         if request == "set":
             assert not self.is_full
-            self.store[fields[0]], answer = fields[1], None
+            self.store[first], answer = text, []
         else:
-            answer = self.person.grant(*fields)
+            answer = self.person.grant(int(first) if first else None)
         self._step(f"after {request}")
         return answer
 
@@ -133,11 +133,11 @@ class Device(contextlib.ExitStack):
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
-                answer = device._answer(*json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+                answer = device._answer(*self.rfile.read(int(self.headers["Content-Length"])).decode().split("\t", 2))
                 self.send_response(200)
                 self.send_header("Access-Control-Allow-Origin", "*")
                 self.end_headers()
-                self.wfile.write(json.dumps(answer).encode())
+                self.wfile.write("\t".join(["ok", *answer]).encode())
 
             def log_message(self, *_):
                 pass

@@ -6,19 +6,19 @@ import { Client, parseFleet, type Backup, type Done, type Setback } from "../src
 let backup: Backup;
 
 function begin([fleet, name, script, deadlineMs, checks]: string[]): Done {
-  const ask = async <T>(...request: unknown[]) =>
-    (await (await fetch(`http://${script}`, { method: "POST", body: JSON.stringify(request) })).json()) as T;
+  const ask = async (...request: unknown[]) =>
+    (await (await fetch(`http://${script}`, { method: "POST", body: request.join("\t") })).text()).split("\t").slice(1);
   backup = new Client(parseFleet(fleet!)).backup(name!, {
     site: 0,
     deadlineMs: Number(deadlineMs),
     passwordCheck: checks === "checks",
     store: {
-      getItem: (item) => ask<string | null>("get", item),
+      getItem: async (item) => (await ask("get", item))[0],
       setItem: (item, text) => ask("set", item, text),
     },
     async credentials({ startOver }) {
-      const [credentials, generation, earlier] = await ask<[string, number, string[]]>("grant", startOver);
-      return { credentials, generation, earlier };
+      const [credentials, generation, ...earlier] = await ask("grant", startOver);
+      return { credentials: credentials!, generation: Number(generation), earlier };
     },
   });
   return { result: "done" };
@@ -28,6 +28,7 @@ const bytes = (hex: string) => Uint8Array.from(hexToBytes(hex));
 
 const REQUESTS: Record<string, (...fields: string[]) => Done | Promise<Done | Setback>> = {
   backup: (...fields) => begin(fields),
+  prepare: () => backup.prepare().then(() => ({ result: "done" })),
   status: () => backup.status(),
   keys: () => backup.keys(),
   turn_on: (it) => backup.turnOn(it),

@@ -7,33 +7,46 @@
 // 3. A write is noted before it leaves. Until a later one succeeds, no password that it may have replaced is tried.
 // 4. A key is said to be in force, or a password right, only while the account has the version that showed it.
 
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { PRESENT, SPELLING, type Account, type Present } from "../account.js";
-import { Call, during } from "../call.js";
-import { codeOf } from "../codes.js";
-import { withDefaults, type CallOptions } from "../options.js";
-import { hiding, type Outcome } from "../outcome.js";
-import type { Spelling } from "../protocol/spelling.js";
-import { weaknessOf } from "../strength.js";
-import { Checker, type Check } from "./check.js";
-import { Door, unlessBad, type Sight, type Visit } from "./door.js";
-import type { Need } from "./options.js";
-import { Halt, keyOf, on, restored } from "./results.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { CallOptions } from "../options.js";
+import { hiding } from "../outcome.js";
+import type { Field } from "../typing.js";
+import { approves } from "./check.js";
+import { Door } from "./door.js";
+import { setPassword } from "./passwords.js";
+import { Halt, keyOf, on, restored, setbackIn } from "./results.js";
 import type { Done, On, Restored, Setback } from "./results.js";
 import { codeFor, keyInCode, unwrap, wrap } from "./spare-key.js";
-import { keeping, type Confirmed, type Write } from "./state.js";
+import { keeping, type Confirmed } from "./state.js";
+import { restore, turnOff } from "./tries.js";
 
 const DONE: Done = Object.freeze({ result: "done" });
 
 /** Each call resolves to `done` or to a `Setback`. One that needs the vault takes `{ signal }`, to cancel it. */
 export class Backup {
   readonly #door: Door;
-  /** Kept after a try that failed, since it recognises a password that is typed again, which is then no second guess. */
-  #tried?: { name: string; account: Account };
+  #preparing?: Promise<unknown>;
   #isBusy = false;
 
   constructor(...parts: ConstructorParameters<typeof Door>) {
     this.#door = new Door(...parts);
+  }
+
+  /**
+   * Does all that needs no password, so that a restore waits for one round trip. Call it when a password screen appears,
+   * and do not wait for it. A failure is left for the next call. Abort the signal if the screen is closed without success.
+   */
+  async prepare(options?: CallOptions): Promise<void> {
+    if (this.#isBusy || this.#preparing) return;
+    const door = this.#door;
+    const opening = door.visit({}, options).then((visit) => door.openTheScreen(visit));
+    this.#preparing = opening.catch(() => {}).finally(() => (this.#preparing = undefined));
+    await opening.then(({ account }) => account.prepare(options), setbackIn);
+  }
+
+  /** Takes a field's whole text after each change, to stretch it before the tap. It sends nothing, and needs `prepare`. */
+  typed(field: Field, text: string): void {
+    this.#door.screen?.account.typed(field, text);
   }
 
   /** Gives the key to encrypt under. Call it before each upload, since another device may have replaced the key. */
@@ -49,12 +62,12 @@ export class Backup {
 
   /** Puts a new key under this password. If the vault has a key that this device holds, that one gets the password. */
   turnOn(password: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() => this.#setPassword(password, {}, true, options));
+    return this.#alone(() => setPassword(this.#door, password, {}, true, options));
   }
 
   /** It needs the key and not the old password, so it costs no guess, and also replaces a forgotten one. */
   changePassword(newPassword: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() => this.#setPassword(newPassword, {}, false, options));
+    return this.#alone(() => setPassword(this.#door, newPassword, {}, false, options));
   }
 
   /**
@@ -63,45 +76,23 @@ export class Backup {
    */
   startOver(newPassword: string, options?: CallOptions): Promise<On | Setback> {
     return this.#alone(() =>
-      this.#setPassword(newPassword, {}, true, options).catch(async (error: unknown) => {
+      setPassword(this.#door, newPassword, {}, true, options).catch(async (error: unknown) => {
         if (!["locked", "no_key", "too_many_changes"].includes(setbackIn(error).code)) throw error;
         const { generation } = await this.#door.item.load();
         if (options?.signal?.aborted) throw error;
-        return this.#setPassword(newPassword, { startOver: generation }, true, options);
+        return setPassword(this.#door, newPassword, { startOver: generation }, true, options);
       }),
     );
   }
 
   /** Gets the key from the vault. A wrong password costs a guess. */
   restore(password: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(async () => {
-      const { account, visit, sight } = await this.#beginATry(options);
-      let result = await this.#recover(account, password, sight, visit);
-      // The key is safe in either fleet, and the next restore goes on with a move that fails.
-      if (account.shouldMove && (await account.moveToSuccessor(password, visit)).result === "active") {
-        const present = await account[PRESENT](visit);
-        if (!("result" in present))
-          result = await this.#recover(account, password, present, visit).catch(instead(result));
-      }
-      this.#tried = undefined;
-      return result;
-    });
+    return this.#alone(() => restore(this.#door, password, options));
   }
 
   /** Erases the vault's key. A wrong password costs a guess. */
   turnOff(password: string, options?: CallOptions): Promise<Done | Setback> {
-    return this.#alone(async () => {
-      const { account, visit, sight } = await this.#beginATry(options);
-      if (sight.guessesLeft !== undefined) {
-        await this.#door.item.update(() => ({ unfinished: "erasure" }));
-        const outcome = await account.erase(password, visit);
-        if (outcome.result !== "erased" && outcome.result !== "no_account")
-          throw await this.#failedWrite(outcome, visit.state.unfinished);
-        await this.#door.forgetTheRecord();
-      }
-      this.#tried = undefined;
-      return DONE;
-    });
+    return this.#alone(() => turnOff(this.#door, password, options).then(() => DONE));
   }
 
   /** Says whether this is the password in force. The password stays on the device, so a miss costs no guess. */
@@ -109,7 +100,7 @@ export class Backup {
     return this.#alone(async () => {
       const { check } = await this.#inForce(options);
       if (!check || !this.#door.options.passwordCheck) throw new Halt("no_check");
-      if (await this.#checking((it) => it.approves(check, password), options)) return DONE;
+      if (await approves(this.#door, check, password, options)) return DONE;
       throw new Halt("not_the_password");
     });
   }
@@ -155,7 +146,7 @@ export class Backup {
 
   async #inForce(options?: CallOptions): Promise<Confirmed & { guessesLeft: number }> {
     const visit = await this.#door.visit({}, options);
-    const { guessesLeft, fleet, version } = await this.#door.look(this.#door.account(visit), visit);
+    const { guessesLeft, fleet, version } = await this.#door.look(this.#door.account(visit).account, visit);
     const { unfinished, confirmed } = visit.state;
     if (guessesLeft === undefined) throw new Halt("no_backup");
     if (unfinished === "password") throw new Halt("unfinished_password");
@@ -165,123 +156,12 @@ export class Backup {
     return { ...confirmed, guessesLeft };
   }
 
-  async #beginATry(options?: CallOptions): Promise<{ account: Account; visit: Visit; sight: Sight }> {
-    const visit = await this.#door.visit({}, options);
-    if (visit.state.unfinished === "password") throw new Halt("unfinished_password");
-    if (this.#tried?.name !== visit.name)
-      this.#tried = { name: visit.name, account: this.#door.account(visit) };
-    const { account } = this.#tried;
-    unlessBad(() => account.renew(visit.credentials));
-    return { account, visit, sight: await this.#door.look(account, visit) };
-  }
-
-  /** If the account is later found at the version that it had before, that is the record which gave the key. */
-  async #recover(account: Account, password: string, { fleet, version }: Present, visit: Visit): Promise<On> {
-    const outcome = await account.recover(password, visit);
-    if (outcome.result !== "key") throw new Halt(outcome);
-    const [key, check] = [bytesToHex(outcome.key), await this.#checkOf(password, account[SPELLING], visit)];
-    await this.#door.item.update((it) => ({
-      ...keeping(it, key),
-      confirmed: { key, fleet, version, check },
-    }));
-    return on(key, outcome.guessesLeft);
-  }
-
-  async #setPassword(password: string, need: Need, mayEnroll: boolean, options?: CallOptions): Promise<On> {
-    const door = this.#door;
-    const weakness = weaknessOf(password, door.options.leastStrength);
-    if (weakness) throw new Halt({ result: "invalid", reason: weakness.reason });
-    const visit = await door.visit(need, options);
-    const account = door.account(visit);
-    const before = await door.look(account, visit);
-    if (before.guessesLeft !== undefined || !mayEnroll) return this.#reset(password, visit, before);
-    const key = bytesToHex(randomBytes(32));
-    await this.#beginAPassword(key);
-    const outcome = await account.enroll(password, keyOf(key), visit);
-    // Another device was first, or an enrollment that this one made before it was killed.
-    if (outcome.result === "exists")
-      return this.#reset(password, visit, await door.look(door.account(visit), visit));
-    if (outcome.result !== "enrolled") throw await this.#failedWrite(outcome, visit.state.unfinished);
-    // It went to the file's own fleet, even if the predecessor had answered for the name.
-    const fleet = bytesToHex(door.edition().fleet.id);
-    const version = fleet === before.fleet ? before.version + 1 : 1;
-    await this.#finishAPassword({
-      key,
-      fleet,
-      version,
-      check: await this.#checkOf(password, "folded", visit),
-    });
-    return on(key, outcome.guessesLeft);
-  }
-
-  /** A reset with another key costs nothing, so it tries each that this device has held. */
-  async #reset(password: string, visit: Visit, { guessesLeft, ...before }: Sight): Promise<On> {
-    if (guessesLeft === undefined) throw new Halt("no_backup");
-    const { keys, unfinished: earlier } = visit.state;
-    for (const key of keys) {
-      let receipt = "";
-      const account = this.#door.account(visit, (it) => void (receipt = it));
-      if (key === keys[0]) await this.#beginAPassword(key);
-      const outcome = await account.resetPassword(keyOf(key), password, visit);
-      if (codeOf(outcome) === "other_key") continue;
-      if (outcome.result !== "changed") throw await this.#failedWrite(outcome, earlier);
-      // Of two resets that race, both hear `changed`. Only the one whose record is in force hears it again.
-      const present = await account[PRESENT](visit);
-      await this.#finishAPassword(
-        !("result" in present) && (await account.resume(receipt, visit)).result === "changed"
-          ? { key, ...present, check: await this.#checkOf(password, "folded", visit) }
-          : { key, fleet: before.fleet, version: before.version + 1, check: null },
-      );
-      return on(key, guessesLeft);
-    }
-    // The record is another device's, so no password of this one's can still arrive.
-    await this.#door.item.update(() => ({
-      confirmed: null,
-      unfinished: earlier === "erasure" ? earlier : null,
-    }));
-    throw new Halt("no_key");
-  }
-
-  async #beginAPassword(key: string): Promise<void> {
-    this.#tried = undefined;
-    await this.#door.item.update((it) => ({ ...keeping(it, key), unfinished: "password" }));
-  }
-
-  /**
-   * A write makes a later version than was seen before it. So if the account is found at the very next, that record has
-   * the write's key. It has also ended every earlier write, since each names the version that it replaces.
-   */
-  async #finishAPassword(confirmed: Confirmed): Promise<void> {
-    await this.#door.item.update((it) => ({ ...keeping(it, confirmed.key), confirmed, unfinished: null }));
-  }
-
-  async #failedWrite(outcome: Outcome, earlier: Write | null): Promise<Halt> {
-    // If this is not saved, the note stays, which only doubts more.
-    if (outcome.result !== "unknown")
-      await this.#door.item.update(() => ({ unfinished: earlier })).catch(setbackIn);
-    // That account would never make the same erasure anew.
-    else if (["maybe_changed", "own_change"].includes(outcome.obstacle)) this.#tried = undefined;
-    return new Halt(outcome);
-  }
-
-  /** The key is stored even if no check can be made. */
-  async #checkOf(password: string, spelling: Spelling, options: CallOptions): Promise<Check | null> {
-    if (!this.#door.options.passwordCheck) return null;
-    const cost = this.#door.edition().fleet.stretching;
-    return this.#checking((it) => it.checkOf(password, spelling, cost), options).catch(instead(null));
-  }
-
-  #checking<T>(work: (checker: Checker) => Promise<T>, options?: CallOptions): Promise<T> {
-    const { platform } = this.#door.edition();
-    const call = new Call(platform, withDefaults(this.#door.options), options?.signal);
-    return during(call, () => work(new Checker(platform, call)));
-  }
-
   /** One call at a time, so that a double click is not two guesses. */
   async #alone<T extends Done>(work: () => Promise<T>): Promise<T | Setback> {
     if (this.#isBusy) return new Halt("busy").setback;
     this.#isBusy = true;
     try {
+      await this.#preparing;
       return await work();
     } catch (error) {
       return setbackIn(error);
@@ -290,15 +170,6 @@ export class Backup {
     }
   }
 }
-
-function setbackIn(error: unknown): Setback {
-  if (error instanceof Halt) return error.setback;
-  throw error;
-}
-
-const instead =
-  <T>(value: T) =>
-  (error: unknown): T => (setbackIn(error), value);
 
 /** An authenticator without a PRF gives nothing, and a key must never be wrapped under that. */
 function secretIn(secret: BufferSource): Uint8Array {

@@ -5,12 +5,13 @@ import { BadAccount, PRESENT, type Account, type Present } from "../account.js";
 import type { Client } from "../client.js";
 import { nameOf } from "../generations.js";
 import type { CallOptions } from "../options.js";
+import type { Outcome } from "../outcome.js";
 import type { Platform } from "../platform/platform.js";
 import type { Fleet } from "../protocol/fleet.js";
 import { join } from "../protocol/primitives.js";
 import type { BackupOptions, Grant, Need } from "./options.js";
-import { Halt } from "./results.js";
-import { Item, type State } from "./state.js";
+import { Halt, setbackIn } from "./results.js";
+import { Item, type State, type Write } from "./state.js";
 
 const REFRESH_AFTER_MS = 24 * 3_600_000;
 
@@ -23,7 +24,20 @@ export type Visit = CallOptions & { name: string; credentials: string; state: St
 /** The account, at a moment after the call began. With no record it has no count. */
 export type Sight = Present & { guessesLeft?: number };
 
+/** An account, with the receipt of its latest write, and the look that a restore may go on from. */
+export type Screen = {
+  name: string;
+  account: Account;
+  receipt: string;
+  ready?: { since: number; sight: Sight };
+};
+
 export class Door {
+  /**
+   * Kept until a call succeeds. Its account has the work on what was typed, and recognises a password that is typed
+   * again, which is then no second guess.
+   */
+  screen?: Screen;
   readonly item: Item;
   #refreshedAt = -Infinity;
 
@@ -55,8 +69,29 @@ export class Door {
   }
 
   /** It saves no receipt, since the state's `unfinished` doubts all that one would. */
-  account({ name, credentials }: Visit, onReceipt: (receipt: string) => void = () => {}): Account {
-    return unlessBad(() => this.client.account(name, credentials, { ...this.options, onReceipt }));
+  account({ name, credentials }: Visit): Screen {
+    const onReceipt = (it: string) => void (screen.receipt = it);
+    const account = unlessBad(() => this.client.account(name, credentials, { ...this.options, onReceipt }));
+    const screen: Screen = { name, account, receipt: "" };
+    return screen;
+  }
+
+  async openTheScreen(visit: Visit): Promise<{ account: Account; sight: Sight }> {
+    const screen = (this.screen = this.screen?.name === visit.name ? this.screen : this.account(visit));
+    screen.ready = undefined;
+    unlessBad(() => screen.account.renew(visit.credentials));
+    const sight = await this.look(screen.account, visit);
+    if (sight.guessesLeft !== undefined) screen.ready = { since: Date.now(), sight };
+    return { account: screen.account, sight };
+  }
+
+  async failedWrite(outcome: Outcome, earlier: Write | null): Promise<Halt> {
+    // If this is not saved, the note stays, which only doubts more.
+    if (outcome.result !== "unknown")
+      await this.item.update(() => ({ unfinished: earlier })).catch(setbackIn);
+    // That account would never make the same erasure anew.
+    else if (["maybe_changed", "own_change"].includes(outcome.obstacle)) this.screen = undefined;
+    return new Halt(outcome);
   }
 
   async look(account: Account, visit: Visit): Promise<Sight> {
@@ -105,7 +140,7 @@ export class Door {
   }
 }
 
-export function unlessBad<T>(work: () => T): T {
+function unlessBad<T>(work: () => T): T {
   try {
     return work();
   } catch (error) {

@@ -98,3 +98,13 @@ export const keyOf = (hex: string): Uint8Array<ArrayBuffer> => Uint8Array.from(h
 export const restored = (key: string): Restored => hiding("key", { result: "done", key: keyOf(key) });
 export const on = (key: string, guessesLeft: number): On =>
   hiding("key", { result: "done", key: keyOf(key), guessesLeft });
+
+export function setbackIn(error: unknown): Setback {
+  if (error instanceof Halt) return error.setback;
+  throw error;
+}
+
+/** Catches a `Halt`, and nothing else. */
+export const instead =
+  <T>(value: T) =>
+  (error: unknown): T => (setbackIn(error), value);

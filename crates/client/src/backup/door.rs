@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_protocol::{FleetId, Version};
@@ -10,7 +11,7 @@ use tokio::time::Instant;
 use super::setback::{Cause, Setback};
 use super::state::{Item, State, Write};
 use crate::generation::unchecked_name;
-use crate::{Account, AccountId, Client, Credentials, Options, Outcome};
+use crate::{Account, AccountId, Client, Credentials, Obstacle, Options, Outcome};
 
 const REFRESH_AFTER: Duration = Duration::from_secs(24 * 3600);
 
@@ -52,6 +53,7 @@ pub(super) struct Door {
     pub options: Options,
     pub item: Item,
     pub credentials: Box<dyn FnMut(Need) -> Granting + Send + Sync>,
+    pub tell: Arc<dyn Fn(Obstacle) + Send + Sync>,
     pub refreshed_at: Option<Instant>,
 }
 
@@ -63,6 +65,7 @@ pub(super) struct Visit {
 }
 
 /// The account, at a moment after the call began.
+#[derive(Clone, Copy)]
 pub(super) struct Sight {
     /// `None` if it has no record.
     pub guesses_left: Option<u8>,
@@ -109,6 +112,8 @@ impl Door {
         let account = (self.client).account(visit.name.as_str(), credentials, options);
         let mut account = account.map_err(Outcome::from)?;
         account.on_receipt(|_| {});
+        let tell = self.tell.clone();
+        account.on_obstacle(move |it| tell(it));
         Ok(account)
     }
 

@@ -9,18 +9,21 @@
 
 mod check;
 mod door;
+mod passwords;
 mod setback;
 mod state;
+mod tries;
 
-use std::sync::mpsc;
+use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
 use self::check::Check;
-use self::door::{Door, Sight, Visit};
+use self::door::Door;
 use self::setback::Cause;
 use self::state::{Confirmed, Item, Write};
-use crate::{Account, AccountId, BackupKey, Client, Obstacle, Options, Outcome};
+use self::tries::Screen;
+use crate::{BackupKey, Client, Obstacle, Options, Outcome};
 use crate::{Password, Spelling, spare_key};
 
 pub use self::door::{AppError, Grant, Need};
@@ -37,8 +40,7 @@ pub struct On {
 pub struct Backup {
     door: Door,
     checks_passwords: bool,
-    /// Kept after a try that failed, since it recognises a password that is typed again, which is then no second guess.
-    tried: Option<(AccountId, Account)>,
+    screen: Option<Screen>,
 }
 
 impl Client {
@@ -59,12 +61,13 @@ impl Client {
             options: Options::default(),
             item: Item::new(store, name),
             credentials: Box::new(move |need| Box::pin(credentials(need))),
+            tell: Arc::new(|_| {}),
             refreshed_at: None,
         };
         Backup {
             door,
             checks_passwords: false,
-            tried: None,
+            screen: None,
         }
     }
 }
@@ -72,6 +75,12 @@ impl Client {
 impl Backup {
     pub fn with_options(mut self, options: Options) -> Self {
         self.door.options = options;
+        self
+    }
+
+    /// `tell` hears within two seconds why a call is still waiting.
+    pub fn on_obstacle(mut self, tell: impl Fn(Obstacle) + Send + Sync + 'static) -> Self {
+        self.door.tell = Arc::new(tell);
         self
     }
 
@@ -92,60 +101,6 @@ impl Backup {
     /// Every key that this device has held, the latest first, to open what was uploaded earlier. It sends nothing.
     pub fn keys(&self) -> Result<Vec<BackupKey>, Setback> {
         Ok(self.door.item.load()?.keys)
-    }
-
-    /// Puts a new key under this password. If the vault has a key that this device holds, that one gets the password.
-    pub async fn turn_on(&mut self, password: Password) -> Result<On, Setback> {
-        self.set_password(&password, Need::SignIn, true).await
-    }
-
-    /// It needs the key and not the old password, so it costs no guess, and also replaces a forgotten one.
-    pub async fn change_password(&mut self, new: Password) -> Result<On, Setback> {
-        self.set_password(&new, Need::SignIn, false).await
-    }
-
-    /// As [`turn_on`](Self::turn_on). But if the account is locked, or this device lacks its key, the account service is
-    /// asked to **destroy the vault's key**, and a new one takes its place.
-    pub async fn start_over(&mut self, new: Password) -> Result<On, Setback> {
-        match self.set_password(&new, Need::SignIn, true).await {
-            Err(it) if matches!(it.code, "locked" | "no_key" | "too_many_changes") => {
-                let generation = self.door.item.load()?.generation;
-                (self.set_password(&new, Need::StartOver { generation }, true)).await
-            }
-            result => result,
-        }
-    }
-
-    /// Gets the key from the vault. A wrong password costs a guess.
-    pub async fn restore(&mut self, password: Password) -> Result<On, Setback> {
-        let (_, mut sight) = self.begin_a_try().await?;
-        let mut on = self.recover(&password, &sight).await?;
-        // The key is safe in either fleet, and the next restore goes on with a move that fails.
-        let (_, account) = self.tried.as_mut().expect("a try has begun");
-        if account.should_move()
-            && let Outcome::Active { .. } = account.move_to_successor(password.clone()).await
-            && let Ok(present) = account.present().await
-        {
-            (sight.fleet, sight.version) = present;
-            on = self.recover(&password, &sight).await.unwrap_or(on);
-        }
-        self.tried = None;
-        Ok(on)
-    }
-
-    /// Erases the vault's key. A wrong password costs a guess.
-    pub async fn turn_off(&mut self, password: Password) -> Result<(), Setback> {
-        let (visit, sight) = self.begin_a_try().await?;
-        if sight.guesses_left.is_some() {
-            (self.door.item).update(|it| it.unfinished = Some(Write::Erasure))?;
-            let (_, account) = self.tried.as_mut().expect("a try has begun");
-            match account.erase(password).await {
-                Outcome::Erased | Outcome::NoAccount => self.door.forget_the_record()?,
-                other => return Err(self.failed_write(other, visit.state.unfinished)),
-            };
-        }
-        self.tried = None;
-        Ok(())
     }
 
     /// Says whether this is the password in force. The password stays on the device, so a miss costs no guess.
@@ -204,157 +159,12 @@ impl Backup {
         Err(cause.into())
     }
 
-    async fn begin_a_try(&mut self) -> Result<(Visit, Sight), Setback> {
-        let mut visit = self.door.visit(Need::SignIn).await?;
-        if visit.state.unfinished == Some(Write::Password) {
-            return Err(Cause::UnfinishedPassword.into());
+    async fn check_of(&mut self, password: &Password, spelling: Spelling) -> Option<Check> {
+        let cost = self.door.client.fleet().stretching;
+        match self.checks_passwords {
+            true => Some(Check::of(password, spelling, cost).await),
+            false => None,
         }
-        let (_, account) = match &mut self.tried {
-            Some(tried) if tried.0 == visit.name => tried,
-            none => none.insert((visit.name.clone(), self.door.account(&visit)?)),
-        };
-        (account.renew(visit.credentials.clone())).map_err(Outcome::from)?;
-        let sight = self.door.look(account, &mut visit).await?;
-        Ok((visit, sight))
-    }
-
-    /// If the account is later found at the version that it had before, that is the record which gave the key.
-    async fn recover(&mut self, password: &Password, before: &Sight) -> Result<On, Setback> {
-        let (_, account) = self.tried.as_mut().expect("a try has begun");
-        let (key, guesses_left) = match account.recover(password.clone()).await {
-            Outcome::Key { key, guesses_left } => (key, guesses_left),
-            other => return Err(other.into()),
-        };
-        let spelling = account.spelling();
-        let confirmed = Confirmed {
-            key: key.clone(),
-            fleet: before.fleet,
-            version: before.version,
-            check: self.check_of(password, spelling).await,
-        };
-        self.door.item.update(|it| it.confirm(confirmed))?;
-        Ok(On { key, guesses_left })
-    }
-
-    async fn set_password(
-        &mut self,
-        password: &Password,
-        need: Need,
-        may_enroll: bool,
-    ) -> Result<On, Setback> {
-        self.door.options.least_strength.check(password)?;
-        let mut visit = self.door.visit(need).await?;
-        let mut account = self.door.account(&visit)?;
-        let sight = self.door.look(&mut account, &mut visit).await?;
-        let outcome = match sight.guesses_left {
-            Some(guesses_left) => return self.reset(password, &visit, &sight, guesses_left).await,
-            None if may_enroll => self.enroll(password, account, &sight).await?,
-            None => return Err(Cause::NoBackup.into()),
-        };
-        match outcome {
-            Ok(on) => Ok(on),
-            // Another device was first, or an enrollment that this one made before it was killed.
-            Err(Outcome::Exists) => {
-                let mut account = self.door.account(&visit)?;
-                let sight = self.door.look(&mut account, &mut visit).await?;
-                let guesses_left = sight.guesses_left.ok_or(Cause::NoBackup)?;
-                self.reset(password, &visit, &sight, guesses_left).await
-            }
-            Err(other) => Err(self.failed_write(other, visit.state.unfinished)),
-        }
-    }
-
-    async fn enroll(
-        &mut self,
-        password: &Password,
-        mut account: Account,
-        before: &Sight,
-    ) -> Result<Result<On, Outcome>, Setback> {
-        let key = BackupKey::new(rand::random());
-        self.begin_a_password(&key)?;
-        let guesses_left = match account.enroll(password.clone(), &key).await {
-            Outcome::Enrolled { guesses_left } => guesses_left,
-            other => return Ok(Err(other)),
-        };
-        // It went to the file's own fleet, even if the predecessor had answered for the name.
-        let fleet = self.door.client.fleet().fleet;
-        let check = self.check_of(password, Spelling::Folded).await;
-        self.finish_a_password(Confirmed {
-            key: key.clone(),
-            fleet,
-            version: if fleet == before.fleet {
-                before.version + 1
-            } else {
-                1
-            },
-            check,
-        })?;
-        Ok(Ok(On { key, guesses_left }))
-    }
-
-    /// A reset with another key costs nothing, so it tries each that this device has held.
-    async fn reset(
-        &mut self,
-        password: &Password,
-        visit: &Visit,
-        before: &Sight,
-        guesses_left: u8,
-    ) -> Result<On, Setback> {
-        let earlier = visit.state.unfinished;
-        for (at, key) in visit.state.keys.iter().enumerate() {
-            let (mut account, (save, receipts)) = (self.door.account(visit)?, mpsc::channel());
-            account.on_receipt(move |it| drop(save.send(it.to_owned())));
-            if at == 0 {
-                self.begin_a_password(key)?;
-            }
-            match account.reset_password(key, password.clone()).await {
-                Outcome::Changed => {}
-                other if other.code() == "other_key" => continue,
-                other => return Err(self.failed_write(other, earlier)),
-            }
-            // Of two resets that race, both hear `Changed`. Only the one whose record is in force hears it again.
-            let ((fleet, version), check) =
-                match (account.present().await, receipts.try_iter().last()) {
-                    (Ok(present), Some(it))
-                        if matches!(account.resume(&it).await, Outcome::Changed) =>
-                    {
-                        (present, self.check_of(password, Spelling::Folded).await)
-                    }
-                    _ => ((before.fleet, before.version + 1), None),
-                };
-            self.finish_a_password(Confirmed {
-                key: key.clone(),
-                fleet,
-                version,
-                check,
-            })?;
-            let key = key.clone();
-            return Ok(On { key, guesses_left });
-        }
-        // The record is another device's, so no password of this one's can still arrive.
-        self.door.item.update(|it| {
-            (it.confirmed, it.unfinished) = (None, earlier.filter(|it| *it == Write::Erasure));
-        })?;
-        Err(Cause::NoKey.into())
-    }
-
-    fn begin_a_password(&mut self, key: &BackupKey) -> Result<(), Setback> {
-        self.tried = None;
-        let saved = self.door.item.update(|it| {
-            it.keep(key);
-            it.unfinished = Some(Write::Password);
-        });
-        saved.map(drop)
-    }
-
-    /// A write makes a later version than was seen before it. So if the account is found at the very next, that record has
-    /// the write's key. It has also ended every earlier write, since each names the version that it replaces.
-    fn finish_a_password(&self, confirmed: Confirmed) -> Result<(), Setback> {
-        let saved = self.door.item.update(|it| {
-            it.confirm(confirmed);
-            it.unfinished = None;
-        });
-        saved.map(drop)
     }
 
     fn failed_write(&mut self, outcome: Outcome, earlier: Option<Write>) -> Setback {
@@ -362,19 +172,11 @@ impl Backup {
             // That account would never make the same erasure anew.
             Outcome::Unknown {
                 reason: Obstacle::MaybeChanged | Obstacle::OwnChange,
-            } => self.tried = None,
+            } => self.screen = None,
             Outcome::Unknown { .. } => {}
             // If this is not saved, the note stays, which only doubts more.
             _ => drop(self.door.item.update(|it| it.unfinished = earlier)),
         }
         outcome.into()
-    }
-
-    async fn check_of(&mut self, password: &Password, spelling: Spelling) -> Option<Check> {
-        let cost = self.door.client.fleet().stretching;
-        match self.checks_passwords {
-            true => Some(Check::of(password, spelling, cost).await),
-            false => None,
-        }
     }
 }

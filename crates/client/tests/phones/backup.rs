@@ -7,44 +7,44 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use hushvault_client::backup::{AppError, Grant, Need, On, SecureStore, Setback};
 use hushvault_client::{Backup, BackupKey, Client, FleetFile, Options, Password};
-use serde_json::{Value, json};
 
 /// The script's address. It is both the secure store and the account service.
 #[derive(Clone)]
 struct Script(String);
 
 impl Script {
-    fn ask(&self, request: Value) -> io::Result<Value> {
-        let (mut stream, body) = (TcpStream::connect(&self.0)?, request.to_string());
+    fn ask(&self, request: &[&str]) -> io::Result<Vec<String>> {
+        let (mut stream, body) = (TcpStream::connect(&self.0)?, request.join("\t"));
         let head = format!("POST / HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
         stream.write_all((head + &body).as_bytes())?;
         let mut response = String::new();
         stream.read_to_string(&mut response)?;
-        let body = response.split_once("\r\n\r\n").unwrap_or_default().1;
-        Ok(serde_json::from_str(body)?)
+        let (_, body) = response
+            .split_once("\r\n\r\n")
+            .ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(body.split('\t').skip(1).map(Into::into).collect())
     }
 
     fn grant(&self, need: Need) -> Result<Grant, AppError> {
-        let (credentials, generation, earlier): (String, _, Vec<String>) =
-            serde_json::from_value(self.ask(match need {
-                Need::SignIn => json!(["grant"]),
-                Need::StartOver { generation } => json!(["grant", generation]),
-            })?)?;
+        let grant = match need {
+            Need::SignIn => self.ask(&["grant", ""])?,
+            Need::StartOver { generation } => self.ask(&["grant", &generation.to_string()])?,
+        };
         Ok(Grant {
-            credentials: credentials.parse()?,
-            generation,
-            earlier: Result::from_iter(earlier.iter().map(|it| it.parse()))?,
+            credentials: grant[0].parse()?,
+            generation: grant[1].parse()?,
+            earlier: Result::from_iter(grant[2..].iter().map(|it| it.parse()))?,
         })
     }
 }
 
 impl SecureStore for Script {
     fn get(&self, item: &str) -> io::Result<Option<String>> {
-        Ok(serde_json::from_value(self.ask(json!(["get", item]))?)?)
+        Ok(self.ask(&["get", item])?.pop())
     }
 
     fn set(&self, item: &str, text: &str) -> io::Result<()> {
-        self.ask(json!(["set", item, text])).map(drop)
+        self.ask(&["set", item, text]).map(drop)
     }
 }
 
@@ -91,6 +91,10 @@ async fn obey(backup: &mut Backup, request: &[&str]) -> Result<Result<String, Se
     let (typed, nothing) = (Password::new, |()| String::new());
     let secret = |text: &str| anyhow::Ok(<[u8; 32]>::try_from(&hex::decode(text)?[..])?);
     Ok(match *request {
+        ["prepare"] => {
+            backup.prepare().await;
+            Ok(String::new())
+        }
         ["status"] => backup.status().await.map(on),
         ["keys"] => (backup.keys()).map(|it| Vec::from_iter(it.into_iter().map(key)).join(" ")),
         ["turn_on", it] => backup.turn_on(typed(it)).await.map(on),

@@ -1,0 +1,72 @@
+// The two calls that try a password, and so can cost a guess.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { PRESENT, SPELLING, type Present } from "../account.js";
+import type { CallOptions } from "../options.js";
+import { checkOf } from "./check.js";
+import type { Door, Sight, Visit } from "./door.js";
+import { Halt, instead, on, type On } from "./results.js";
+import { keeping, type State } from "./state.js";
+
+/** For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes. */
+const READY_FOR_MS = 120_000;
+
+export async function restore(door: Door, password: string, options?: CallOptions): Promise<On> {
+  const ready = door.screen?.ready;
+  const isReady = ready && Math.abs(Date.now() - ready.since) < READY_FOR_MS;
+  if (isReady) mayTry(await door.item.load());
+  const { sight } = isReady ? ready : await beginATry(door, options);
+  const { account } = door.screen!;
+  let result = await recover(door, password, sight, options);
+  // The key is safe in either fleet, and the next restore goes on with a move that fails.
+  const isInThePredecessor = sight.fleet !== bytesToHex(door.edition().fleet.id);
+  if (isInThePredecessor && (await account.moveToSuccessor(password, options)).result === "active") {
+    const present = await account[PRESENT](options);
+    if (!("result" in present))
+      result = await recover(door, password, present, options).catch(instead(result));
+  }
+  door.screen = undefined;
+  return result;
+}
+
+export async function turnOff(door: Door, password: string, options?: CallOptions): Promise<void> {
+  const { visit, sight } = await beginATry(door, options);
+  door.screen!.ready = undefined;
+  if (sight.guessesLeft !== undefined) {
+    await door.item.update(() => ({ unfinished: "erasure" }));
+    const outcome = await door.screen!.account.erase(password, options);
+    if (outcome.result !== "erased" && outcome.result !== "no_account")
+      throw await door.failedWrite(outcome, visit.state.unfinished);
+    await door.forgetTheRecord();
+  }
+  door.screen = undefined;
+}
+
+async function beginATry(door: Door, options?: CallOptions): Promise<{ visit: Visit; sight: Sight }> {
+  const visit = await door.visit({}, options);
+  mayTry(visit.state);
+  return { visit, sight: (await door.openTheScreen(visit)).sight };
+}
+
+function mayTry({ unfinished }: State): void {
+  if (unfinished === "password") throw new Halt("unfinished_password");
+}
+
+/** If the account is later found at the version that it had before, that is the record which gave the key. */
+async function recover(
+  door: Door,
+  password: string,
+  { fleet, version }: Present,
+  options?: CallOptions,
+): Promise<On> {
+  const screen = door.screen!;
+  const outcome = await screen.account.recover(password, options);
+  if (outcome.result !== "wrong" || outcome.guessesLeft === 0) screen.ready = undefined;
+  if (outcome.result !== "key") throw new Halt(outcome);
+  const [key, check] = [
+    bytesToHex(outcome.key),
+    await checkOf(door, password, screen.account[SPELLING], options),
+  ];
+  await door.item.update((it) => ({ ...keeping(it, key), confirmed: { key, fleet, version, check } }));
+  return on(key, outcome.guessesLeft);
+}

@@ -1,0 +1,152 @@
+//! The calls that set a password. Each is an enrollment or a reset, so none can cost a guess.
+//!
+//! A write makes a later version than was seen before it. So if the account is found at the very next, that record has
+//! the write's key. A write that succeeds has also ended every earlier one, since each names the version that it replaces.
+
+use std::sync::mpsc;
+
+use super::door::{Sight, Visit};
+use super::setback::Cause;
+use super::state::{Confirmed, Write};
+use super::{Backup, Need, On, Setback};
+use crate::{Account, BackupKey, Outcome, Password, Spelling};
+
+impl Backup {
+    /// Puts a new key under this password. If the vault has a key that this device holds, that one gets the password.
+    pub async fn turn_on(&mut self, password: Password) -> Result<On, Setback> {
+        self.set_password(&password, Need::SignIn, true).await
+    }
+
+    /// It needs the key and not the old password, so it costs no guess, and also replaces a forgotten one.
+    pub async fn change_password(&mut self, new: Password) -> Result<On, Setback> {
+        self.set_password(&new, Need::SignIn, false).await
+    }
+
+    /// As [`turn_on`](Self::turn_on). But if the account is locked, or this device lacks its key, the account service is
+    /// asked to **destroy the vault's key**, and a new one takes its place.
+    pub async fn start_over(&mut self, new: Password) -> Result<On, Setback> {
+        match self.set_password(&new, Need::SignIn, true).await {
+            Err(it) if matches!(it.code, "locked" | "no_key" | "too_many_changes") => {
+                let generation = self.door.item.load()?.generation;
+                (self.set_password(&new, Need::StartOver { generation }, true)).await
+            }
+            result => result,
+        }
+    }
+
+    async fn set_password(
+        &mut self,
+        password: &Password,
+        need: Need,
+        may_enroll: bool,
+    ) -> Result<On, Setback> {
+        self.door.options.least_strength.check(password)?;
+        let mut visit = self.door.visit(need).await?;
+        let before = self.open_the_screen(&mut visit).await?;
+        // An account makes one such write, since a repeat would hear the result of the first.
+        let mut account = self.screen.take().expect("it is open").account;
+        if before.guesses_left.is_some() || !may_enroll {
+            return self.reset(password, account, &visit, before).await;
+        }
+        let key = BackupKey::new(rand::random());
+        self.begin_a_password(&key)?;
+        let guesses_left = match account.enroll(password.clone(), &key).await {
+            Outcome::Enrolled { guesses_left } => guesses_left,
+            // Another device was first, or an enrollment that this one made before it was killed.
+            Outcome::Exists => {
+                let mut account = self.door.account(&visit)?;
+                let before = self.door.look(&mut account, &mut visit).await?;
+                return self.reset(password, account, &visit, before).await;
+            }
+            other => return Err(self.failed_write(other, visit.state.unfinished)),
+        };
+        // It went to the file's own fleet, even if the predecessor had answered for the name.
+        let fleet = self.door.client.fleet().fleet;
+        let confirmed = Confirmed {
+            key,
+            fleet,
+            version: if fleet == before.fleet {
+                before.version + 1
+            } else {
+                1
+            },
+            check: self.check_of(password, Spelling::Folded).await,
+        };
+        self.finish_a_password(confirmed, guesses_left)
+    }
+
+    /// A reset with another key costs nothing, so it tries each that this device has held.
+    async fn reset(
+        &mut self,
+        password: &Password,
+        account: Account,
+        visit: &Visit,
+        before: Sight,
+    ) -> Result<On, Setback> {
+        let guesses_left = before.guesses_left.ok_or(Cause::NoBackup)?;
+        let (earlier, mut first) = (visit.state.unfinished, Some(account));
+        for key in &visit.state.keys {
+            let mut account = match first.take() {
+                Some(account) => self.begin_a_password(key).map(|()| account)?,
+                None => self.door.account(visit)?,
+            };
+            let (save, receipts) = mpsc::channel();
+            account.on_receipt(move |it| drop(save.send(it.to_owned())));
+            match account.reset_password(key, password.clone()).await {
+                Outcome::Changed => {}
+                other if other.code() == "other_key" => continue,
+                other => return Err(self.failed_write(other, earlier)),
+            }
+            // Of two resets that race, both hear `Changed`. Only the one whose record is in force hears it again.
+            let receipt = receipts.try_iter().last().unwrap_or_default();
+            let present = account.present().await.ok();
+            let stays =
+                present.is_some() && matches!(account.resume(&receipt).await, Outcome::Changed);
+            let (fleet, version) =
+                (present.filter(|_| stays)).unwrap_or((before.fleet, before.version + 1));
+            let check = match stays {
+                true => self.check_of(password, Spelling::Folded).await,
+                false => None,
+            };
+            let key = key.clone();
+            let on = self.finish_a_password(
+                Confirmed {
+                    key,
+                    fleet,
+                    version,
+                    check,
+                },
+                guesses_left,
+            )?;
+            return match earlier {
+                // This device's earlier write may have come between. None can now, so one more shows the version.
+                Some(_) if !stays => {
+                    Box::pin(self.set_password(password, Need::SignIn, false)).await
+                }
+                _ => Ok(on),
+            };
+        }
+        // The record is another device's, so no password of this one's can still arrive.
+        self.door.item.update(|it| {
+            (it.confirmed, it.unfinished) = (None, earlier.filter(|it| *it == Write::Erasure));
+        })?;
+        Err(Cause::NoKey.into())
+    }
+
+    fn begin_a_password(&self, key: &BackupKey) -> Result<(), Setback> {
+        let saved = self.door.item.update(|it| {
+            it.keep(key);
+            it.unfinished = Some(Write::Password);
+        });
+        saved.map(drop)
+    }
+
+    fn finish_a_password(&self, confirmed: Confirmed, guesses_left: u8) -> Result<On, Setback> {
+        let key = confirmed.key.clone();
+        self.door.item.update(|it| {
+            it.confirm(confirmed);
+            it.unfinished = None;
+        })?;
+        Ok(On { key, guesses_left })
+    }
+}

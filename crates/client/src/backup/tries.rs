@@ -1,0 +1,136 @@
+//! The two calls that try a password, and so can cost a guess.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::door::{Sight, Visit};
+use super::setback::Cause;
+use super::state::{Confirmed, State, Write};
+use super::{Backup, Need, On, Setback};
+use crate::{Account, AccountId, Outcome, Password, Typing};
+
+/// For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes.
+const READY_FOR: Duration = Duration::from_secs(120);
+
+/// Kept until a call succeeds. Its account has the work on what was typed, and recognises a password that is typed
+/// again, which is then no second guess.
+pub(super) struct Screen {
+    pub name: AccountId,
+    pub account: Account,
+    ready: Option<(Instant, Sight)>,
+}
+
+impl Backup {
+    /// Does all that needs no password, so that a restore waits for one round trip. Call it when a password screen
+    /// appears, and drop its future if the person is quicker. Tell the result of each key. A failure is left for the next call.
+    pub async fn prepare(&mut self) -> Option<Typing> {
+        let mut visit = self.door.visit(Need::SignIn).await.ok()?;
+        self.open_the_screen(&mut visit).await.ok()?;
+        let account = &mut self.screen().account;
+        let typing = account.typing();
+        account.prepare().await;
+        Some(typing)
+    }
+
+    /// Gets the key from the vault. A wrong password costs a guess.
+    pub async fn restore(&mut self, password: Password) -> Result<On, Setback> {
+        let ready = self.screen.as_ref().and_then(|it| it.ready);
+        let mut sight = match ready.filter(|it| it.0.elapsed() < READY_FOR) {
+            Some((_, sight)) => may_try(&self.door.item.load()?).map(|()| sight)?,
+            None => self.begin_a_try().await?.1,
+        };
+        let mut on = self.recover(&password, sight).await?;
+        // The key is safe in either fleet, and the next restore goes on with a move that fails.
+        let is_in_the_predecessor = sight.fleet != self.door.client.fleet().fleet;
+        let account = &mut self.screen().account;
+        if is_in_the_predecessor
+            && let Outcome::Active { .. } = account.move_to_successor(password.clone()).await
+            && let Ok(present) = account.present().await
+        {
+            (sight.fleet, sight.version) = present;
+            on = self.recover(&password, sight).await.unwrap_or(on);
+        }
+        self.screen = None;
+        Ok(on)
+    }
+
+    /// Erases the vault's key. A wrong password costs a guess.
+    pub async fn turn_off(&mut self, password: Password) -> Result<(), Setback> {
+        let (visit, sight) = self.begin_a_try().await?;
+        self.screen().ready = None;
+        if sight.guesses_left.is_some() {
+            (self.door.item).update(|it| it.unfinished = Some(Write::Erasure))?;
+            match self.screen().account.erase(password).await {
+                Outcome::Erased | Outcome::NoAccount => self.door.forget_the_record()?,
+                other => return Err(self.failed_write(other, visit.state.unfinished)),
+            };
+        }
+        self.screen = None;
+        Ok(())
+    }
+
+    async fn begin_a_try(&mut self) -> Result<(Visit, Sight), Setback> {
+        let mut visit = self.door.visit(Need::SignIn).await?;
+        may_try(&visit.state)?;
+        let sight = self.open_the_screen(&mut visit).await?;
+        Ok((visit, sight))
+    }
+
+    pub(super) async fn open_the_screen(&mut self, visit: &mut Visit) -> Result<Sight, Setback> {
+        let screen = match &mut self.screen {
+            Some(screen) if screen.name == visit.name => screen,
+            other => other.insert(Screen {
+                name: visit.name.clone(),
+                account: self.door.account(visit)?,
+                ready: None,
+            }),
+        };
+        screen.ready = None;
+        (screen.account.renew(visit.credentials.clone())).map_err(Outcome::from)?;
+        let sight = self.door.look(&mut screen.account, visit).await?;
+        screen.ready = sight.guesses_left.map(|_| (Instant::now(), sight));
+        Ok(sight)
+    }
+
+    /// If the account is later found at the version that it had before, that is the record which gave the key.
+    async fn recover(&mut self, password: &Password, before: Sight) -> Result<On, Setback> {
+        let Screen { account, ready, .. } = self.screen();
+        let was_ready = ready.take();
+        let (key, guesses_left) = match account.recover(password.clone()).await {
+            Outcome::Key { key, guesses_left } => (key, guesses_left),
+            other => {
+                *ready = was_ready.filter(|_| {
+                    matches!(
+                        other,
+                        Outcome::Wrong {
+                            guesses_left: 1..,
+                            ..
+                        }
+                    )
+                });
+                return Err(other.into());
+            }
+        };
+        let spelling = account.spelling();
+        let confirmed = Confirmed {
+            key: key.clone(),
+            fleet: before.fleet,
+            version: before.version,
+            check: self.check_of(password, spelling).await,
+        };
+        self.door.item.update(|it| it.confirm(confirmed))?;
+        Ok(On { key, guesses_left })
+    }
+
+    fn screen(&mut self) -> &mut Screen {
+        self.screen.as_mut().expect("this call has opened it")
+    }
+}
+
+fn may_try(state: &State) -> Result<(), Setback> {
+    match state.unfinished {
+        Some(Write::Password) => Err(Cause::UnfinishedPassword.into()),
+        Some(Write::Erasure) | None => Ok(()),
+    }
+}
