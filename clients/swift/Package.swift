@@ -23,4 +23,5 @@ let package = Package(
 // It needs a function that only the library of `check` has.
 if Context.environment["HUSHVAULT_PHONE"] != nil {
     package.targets.append(.executableTarget(name: "Phone", dependencies: ["Hushvault"], path: "Phone"))
+    package.targets.append(.executableTarget(name: "BackupPhone", dependencies: ["Hushvault"], path: "BackupPhone"))
 }

@@ -1,10 +1,11 @@
 //! The client as Kotlin and Swift see it. UniFFI writes their bindings from these declarations and comments.
 //!
-//! Nothing here decides anything about a guess. `clients/kotlin` and `clients/swift` each add an `Account`
+//! Nothing here decides anything about a guess. `clients/kotlin` and `clients/swift` each add an `Account` and a `Backup`
 //! class over the types named `Raw`, which no app should use.
 
 #![cfg(feature = "library")]
 
+mod backup;
 mod client;
 mod generations;
 mod outcome;

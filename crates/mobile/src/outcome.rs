@@ -129,3 +129,11 @@ pub enum Obstacle {
 pub fn raw_obstacle_reason(obstacle: Obstacle) -> String {
     obstacle.to_string()
 }
+
+#[uniffi::export]
+pub fn raw_code(is_denied: bool, reason: String) -> String {
+    match is_denied {
+        true => rust::Outcome::Denied { reason }.code().into(),
+        false => rust::Outcome::Invalid { reason }.code().into(),
+    }
+}

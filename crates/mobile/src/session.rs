@@ -310,7 +310,7 @@ fn parse(credentials: &str) -> Result<Credentials, BadAccount> {
     Ok(credentials.parse()?)
 }
 
-async fn cancelled(cancellation: Option<Arc<RawCancellation>>) {
+pub async fn cancelled(cancellation: Option<Arc<RawCancellation>>) {
     match cancellation {
         Some(cancellation) => cancellation.0.notified().await,
         None => std::future::pending().await,

@@ -129,11 +129,11 @@ public final class Account: Sendable {
         guard let outcome else { throw CancellationError() }
         return outcome
     }
+}
 
-    private func cancellable<T>(_ work: (RawCancellation) async throws -> T) async rethrows -> T {
-        let cancellation = RawCancellation()
-        return try await withTaskCancellationHandler { try await work(cancellation) } onCancel: { cancellation.cancel() }
-    }
+func cancellable<T>(_ work: (RawCancellation) async throws -> T) async rethrows -> T {
+    let cancellation = RawCancellation()
+    return try await withTaskCancellationHandler { try await work(cancellation) } onCancel: { cancellation.cancel() }
 }
 
 /// Says what became of one call that was cancelled: the one that was started just after `Account.watch`.

@@ -135,7 +135,7 @@ private val HALF_PAIR = Regex("\\p{Cs}")
 private fun String.withoutHalfPairs() = replace(HALF_PAIR, "")
 
 /** Text with half a pair becomes empty, which is no name and no credentials. */
-private fun String.wholeOrEmpty() = if (contains(HALF_PAIR)) "" else this
+internal fun String.wholeOrEmpty() = if (contains(HALF_PAIR)) "" else this
 
 /** Gives null for a password that is good enough to enroll. It is cheap enough to call at every keystroke. */
 fun checkPassword(password: String, leastBits: UInt? = null): Weakness? =
@@ -149,3 +149,9 @@ val Obstacle.reason: String get() = rawObstacleReason(this)
 
 /** In English, for a person. */
 val Weakness.reason: String get() = rawWeaknessReason(this)
+
+/** A word that an app can branch on and translate. */
+val Outcome.Denied.code: String get() = rawCode(true, reason)
+
+/** A word that an app can branch on and translate. */
+val Outcome.Invalid.code: String get() = rawCode(false, reason)
