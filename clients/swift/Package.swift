@@ -22,6 +22,6 @@ let package = Package(
 
 // It needs a function that only the library of `check` has.
 if Context.environment["HUSHVAULT_PHONE"] != nil {
-    package.targets.append(.executableTarget(name: "Phone", dependencies: ["Hushvault"], path: "Phone"))
-    package.targets.append(.executableTarget(name: "BackupPhone", dependencies: ["Hushvault"], path: "BackupPhone"))
+    package.targets.append(.executableTarget(name: "Phone", dependencies: ["Hushvault"], path: "Phone", exclude: ["Backup"]))
+    package.targets.append(.executableTarget(name: "BackupPhone", dependencies: ["Hushvault"], path: "Phone/Backup"))
 }

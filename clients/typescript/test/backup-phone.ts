@@ -7,7 +7,9 @@ let backup: Backup;
 
 function begin([fleet, name, script, deadlineMs, checks]: string[]): Done {
   const ask = async (...request: unknown[]) =>
-    (await (await fetch(`http://${script}`, { method: "POST", body: request.join("\t") })).text()).split("\t").slice(1);
+    (await (await fetch(`http://${script}`, { method: "POST", body: request.join("\t") })).text())
+      .split("\t")
+      .slice(1);
   backup = new Client(parseFleet(fleet!)).backup(name!, {
     site: 0,
     deadlineMs: Number(deadlineMs),

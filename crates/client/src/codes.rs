@@ -53,3 +53,22 @@ impl Obstacle {
         self.into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{BadAccount, Outcome, Password, Strength};
+
+    #[test]
+    fn each_weakness_has_its_own_code_and_any_other_reason_a_general_one() {
+        let code = |typed| {
+            let weakness = Strength::default().check(&Password::new(typed));
+            let reason = weakness.unwrap_err().to_string();
+            Outcome::Invalid { reason }.code()
+        };
+        assert_eq!(code(""), "empty_password");
+        assert_eq!(code("password1"), "common_password");
+        assert_eq!([code("x7"), code("836")], ["short_password"; 2]);
+        assert_eq!(Outcome::from(BadAccount::Pepper).code(), "bad_credentials");
+        assert_eq!(Outcome::from(BadAccount::Site(3)).code(), "bad_call");
+    }
+}

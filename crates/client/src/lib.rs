@@ -1,4 +1,4 @@
-//! What an app links to enroll and recover a backup key.
+//! What an app links to enroll and recover a backup key. Most apps need only [`Backup`], which is built on this:
 //!
 //! ```no_run
 //! use hushvault_client::{Client, Credentials, Field, FleetFile, Options, Outcome, Password};

@@ -1,7 +1,7 @@
 //! What an app's engineers do: the examples, and the first contact.
 
 #[allow(dead_code)]
-#[path = "../../../client/examples/backup.rs"]
+#[path = "../../../client/examples/account.rs"]
 mod backup;
 #[allow(dead_code)]
 #[path = "../../../client/examples/issue_token.rs"]
