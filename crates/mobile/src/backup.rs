@@ -67,7 +67,7 @@ pub struct Setback {
     pub guesses_left: Option<i32>,
 }
 
-/// What the app does next. `docs/backup.md` explains each.
+/// What the app does next. `docs/apps.md` explains each.
 #[uniffi::remote(Enum)]
 pub enum Next {
     Retype,

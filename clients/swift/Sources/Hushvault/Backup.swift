@@ -8,7 +8,7 @@ public struct On: Sendable {
     public let guessesLeft: Int32
 }
 
-/// One person's backup key on one device. `docs/backup.md` says what each call does.
+/// One person's backup key on one device. `docs/apps.md` says what each call does.
 ///
 /// Calls may be made from any actor, and run one after another. One that is not done throws a `Setback`, or
 /// `CancellationError`. The app may be killed, or cancel a call, at any step.

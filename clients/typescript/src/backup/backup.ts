@@ -1,4 +1,4 @@
-// One person's backup key on one device. docs/backup.md is the guide.
+// One person's backup key on one device. docs/apps.md is the guide.
 //
 // The app may be killed at any step. Four rules make that safe:
 //

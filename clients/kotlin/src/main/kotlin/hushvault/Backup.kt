@@ -11,7 +11,7 @@ sealed interface Report<out T> {
 class On(val key: ByteArray, val guessesLeft: Int)
 
 /**
- * One person's backup key on one device. `docs/backup.md` says what each call does.
+ * One person's backup key on one device. `docs/apps.md` says what each call does.
  *
  * Calls may be made from any thread, and run one after another. The app may be killed, or cancel a call, at any step.
  *
