@@ -186,8 +186,22 @@ def after_a_lockout_the_code_gives_the_key_and_the_person_starts_over(home):
     second.expect("locked locked", "change_password", NEW_PASSWORD)
     later = second.done("start_over", NEW_PASSWORD)
     second.expect(f"done {later} {key}", "keys")
-    first.expect("restore no_key", "status")
+    first.expect("restore changed_elsewhere", "status")
     first.expect(f"done {later} 10", "restore", NEW_PASSWORD)
+
+
+@case
+def a_device_tells_a_backup_that_was_taken_away_from_one_that_it_turned_off(home):
+    (first, _), second = home.turned_on(), home.device()
+    second.done("prepare")
+    home.person.grant(start_over=0)
+    for _ in range(2):
+        first.start().expect("set_password backup_gone", "status")
+    key = first.done("turn_on", NEW_PASSWORD)
+    second.expect(f"done {key} 10", "restore", NEW_PASSWORD)
+    first.done("turn_off", NEW_PASSWORD)
+    first.expect("set_password no_backup", "status")
+    second.expect("set_password backup_gone", "status")
 
 
 @case

@@ -1,137 +1,8 @@
 // All that an app does with the vault. `hushvault up --page` serves this, and plays the account service.
 
-import { Client, parseFleet, weaknessOf, type Account, type Outcome } from "hushvault-client";
+import { Client, parseFleet, weaknessOf, type On, type Setback } from "hushvault-client";
 import { decrypt, encrypt } from "./backup.js";
 import * as view from "./view.js";
-
-// A real app ships its fleet file.
-const fleet = parseFleet(await (await fetch("fleet.json")).text());
-const client = new Client(fleet, { fetch: view.timedFetch });
-
-// All that must outlive a restart is in `localStorage`. A real app has its key in a keystore, and its backup in a cloud.
-// Another tab may start again at any time, and a screen that began under the old name must then change nothing.
-const isCurrent = (name: string) => localStorage.getItem("name") === name;
-function save(name: string, item: string, bytes: Uint8Array | undefined): void {
-  if (!isCurrent(name)) return;
-  if (bytes) localStorage.setItem(item, bytes.join());
-  else localStorage.removeItem(item);
-}
-function load(item: string): Uint8Array<ArrayBuffer> | undefined {
-  const text = localStorage.getItem(item);
-  return text ? Uint8Array.from(text.split(","), Number) : undefined;
-}
-
-async function credentials(name: string): Promise<string> {
-  for (;;) {
-    const response = await fetch("credentials", { method: "POST", body: name }).catch(() => undefined);
-    view.notify(response?.ok ? "" : "Can't sign in. Check the network.");
-    if (response?.ok) return response.text();
-    await new Promise((resolve) => setTimeout(resolve, 1000));
-  }
-}
-
-/** The password screen appears. Preparing now leaves one round trip for after the tap. */
-async function signIn(name: string): Promise<Account> {
-  const account = client.account(name, await credentials(name), {
-    keepReceiptsIn: localStorage,
-    onObstacle: (_, why) => view.notify(`Still trying: ${why}.`),
-  });
-  void view.logPreparation(() => account.prepare());
-  return account;
-}
-
-/** A screen may stay open for longer than its credentials last. The same call again costs no second try. */
-const ask = <T extends Outcome>(name: string, account: Account, call: () => Promise<T>) =>
-  view.timed(async () => {
-    const outcome = await call();
-    const isStale = "obstacle" in outcome && ["credentials", "bad_pass"].includes(outcome.obstacle);
-    if (outcome.result !== "denied" && !isStale) return outcome;
-    account.renew(await credentials(name));
-    return call();
-  }, wordsFor);
-
-const askNewPassword = (screen: string, account: Account) =>
-  view.askPassword(screen, (text) => {
-    account.typed("new", text);
-    return weaknessOf(text)?.reason;
-  });
-
-const isGone = (outcome: Outcome) =>
-  ["locked", "no_account"].includes(outcome.result) ||
-  (outcome.result === "wrong" && outcome.guessesLeft === 0);
-
-// Each of the next three is one screen, and gives false if the vault no longer has the key.
-
-async function protect(name: string, chats: string[]): Promise<boolean> {
-  // The key is saved before it is sent, since an enrollment may arrive after the app has ended.
-  const key = load("key") ?? crypto.getRandomValues(new Uint8Array(32));
-  save(name, "key", key);
-  const account = await signIn(name);
-  for (;;) {
-    const password = await askNewPassword("enroll", account);
-    const outcome = await ask(name, account, async () => {
-      const enrolled = await account.enroll(password, key);
-      // Such an enrollment has this key, but perhaps another password.
-      return enrolled.result === "exists" ? account.resetPassword(key, password) : enrolled;
-    });
-    account.acknowledge();
-    if (isGone(outcome)) return false;
-    if (outcome.result === "enrolled" || outcome.result === "changed") break;
-  }
-  save(name, "backup", await encrypt(key, chats));
-  return true;
-}
-
-/** A phone that has the key needs no old password. So whatever is in doubt, one reset that is confirmed settles it. */
-async function changePassword(name: string, key: Uint8Array): Promise<boolean> {
-  const account = await signIn(name);
-  // There is a receipt if the app ended in the middle of a change.
-  const { receipt } = account;
-  let outcome = receipt ? await view.timed(() => account.resume(receipt), wordsFor) : undefined;
-  while (!outcome || !(outcome.result === "changed" || isGone(outcome))) {
-    const password = await askNewPassword("change", account);
-    outcome = await ask(name, account, () => account.resetPassword(key, password));
-  }
-  localStorage.removeItem("is changing");
-  account.acknowledge();
-  return !isGone(outcome);
-}
-
-/** A new phone has the name and the backup, and nothing else. It keeps one `Account` through all its typos. */
-async function restore(name: string): Promise<boolean> {
-  const account = await signIn(name);
-  for (;;) {
-    const password = await view.askPassword("recover", (text) => void account.typed("current", text));
-    const outcome = await ask(name, account, () => account.recover(password));
-    if (outcome.result === "key") save(name, "key", outcome.key);
-    if (outcome.result === "key" || isGone(outcome)) return !isGone(outcome);
-  }
-}
-
-function wordsFor(outcome: Outcome): string {
-  switch (outcome.result) {
-    case "enrolled":
-      return outcome.guessesLeft === 10
-        ? "Your backup is protected."
-        : `Warning: wrong passwords were tried on this account before. Tries left: ${outcome.guessesLeft}.`;
-    case "changed":
-      return "Your new password is set.";
-    case "key":
-      return "Right password. It cost no try.";
-    case "wrong":
-      if (outcome.isOutdated)
-        return "That password was wrong, but may have been changed since. To type it again is a new try.";
-      return `Wrong password. ${outcome.guessesLeft} ${outcome.guessesLeft === 1 ? "try" : "tries"} left.`;
-    case "refused":
-      return `No try was used, but ${outcome.reason}.`;
-    case "unknown":
-      if (["not_yet", "maybe_changed", "own_change"].includes(outcome.obstacle))
-        return "Your last change of password was not confirmed. Set the password once more.";
-      return "We couldn't confirm that. Type the same password again: it costs no second try.";
-    default:
-      return "reason" in outcome ? view.sentence(outcome.reason) : `The vault says "${outcome.result}".`;
-  }
-}
 
 const CHATS = [
   "Did you get home safely?",
@@ -140,26 +11,88 @@ const CHATS = [
   "I'll keep it here, where it can't get lost.",
 ];
 
-/** What is saved decides the screen, so a restart goes on where the app was. */
-async function nextScreen(name: string): Promise<boolean> {
-  const [key, backup] = [load("key"), load("backup")];
-  if (!backup) return protect(name, CHATS);
-  if (!key) return restore(name);
-  if (localStorage.getItem("is changing")) return changePassword(name, key);
-  if ((await view.showChats(await decrypt(key, backup))) === "change")
-    localStorage.setItem("is changing", "yes");
-  else save(name, "key", undefined);
-  return true;
+// A real app ships its fleet file.
+const client = new Client(parseFleet(await (await fetch("fleet.json")).text()), { fetch: view.timedFetch });
+
+// The name is what the app itself knows. It never comes from the account service.
+const name = localStorage.getItem("name") ?? `ana-${crypto.randomUUID().slice(0, 6)}`;
+localStorage.setItem("name", name);
+view.showName(name);
+
+// Here `localStorage` stands in for the phone's secure store, and for the cloud.
+const [ON_THE_PHONE, UPLOAD] = [`${name} phone `, `${name} upload`];
+const backup = client.backup(name, {
+  store: {
+    getItem: (item) => localStorage.getItem(ON_THE_PHONE + item),
+    setItem: (item, text) => localStorage.setItem(ON_THE_PHONE + item, text),
+  },
+  async credentials() {
+    const response = await fetch("credentials", { method: "POST", body: name });
+    if (!response.ok) throw new Error(response.statusText);
+    return { credentials: await response.text() };
+  },
+  onObstacle: (_, why) => view.notify(`Still trying: ${why}.`),
+});
+
+const WORDS: Record<string, string> = {
+  wrong_password: "Wrong password.",
+  locked: "No password can open this backup now.",
+  no_credentials: "Can't sign in. Check the network.",
+  unreachable: "Can't reach the vault. Type the same password again: it costs no second try.",
+  unfinished_password: "Your last password was not confirmed. Set one once more.",
+};
+
+function wordsFor({ code, reason, guessesLeft: left }: Setback): string {
+  const count = left === undefined ? "" : ` ${left} ${left === 1 ? "try" : "tries"} left.`;
+  return (WORDS[code] ?? view.sentence(reason)) + count;
 }
 
-for (;;) {
-  // The name is what the app itself knows. It never comes from the account service.
-  const name = localStorage.getItem("name") ?? `ana-${crypto.randomUUID().slice(0, 6)}`;
-  localStorage.setItem("name", name);
-  view.showName(name);
-  if (await nextScreen(name)) continue;
-  if (isCurrent(name)) await view.showLocked();
-  if (isCurrent(name)) break;
+const SCREENS = {
+  enroll: { call: (typed: string) => backup.turnOn(typed), success: "Your backup is protected." },
+  change: { call: (typed: string) => backup.changePassword(typed), success: "Your new password is set." },
+  recover: { call: (typed: string) => backup.restore(typed), success: "Right password. It cost no try." },
+};
+
+/** Preparing as the screen appears leaves little for after the tap. */
+async function passwordScreen(screen: keyof typeof SCREENS): Promise<On | Setback> {
+  const { call, success } = SCREENS[screen];
+  void view.logPreparation(() => backup.prepare());
+  for (;;) {
+    const typed = await view.askPassword(screen, (text) => {
+      backup.typed(screen === "recover" ? "current" : "new", text);
+      return screen === "recover" ? undefined : weaknessOf(text)?.reason;
+    });
+    const next = await view.timed(
+      () => call(typed),
+      (it) => (it.result === "done" ? success : wordsFor(it)),
+    );
+    if (next.result !== "retype" && next.result !== "failed") return next;
+  }
 }
-localStorage.clear();
+
+async function chatScreen(key: Uint8Array): Promise<On | Setback> {
+  if (!localStorage.getItem(UPLOAD)) localStorage.setItem(UPLOAD, (await encrypt(key, CHATS)).join());
+  const upload = Uint8Array.from(localStorage.getItem(UPLOAD)!.split(","), Number);
+  if ((await view.showChats(await decrypt(key, upload))) === "change") return passwordScreen("change");
+  for (const item of Object.keys(localStorage))
+    if (item.startsWith(ON_THE_PHONE)) localStorage.removeItem(item);
+  return backup.status();
+}
+
+// Each result names the next screen, so a restart goes on where the app was.
+for (let state = await backup.status(); state.result !== "locked";) {
+  if (state.result === "done") state = await chatScreen(state.key);
+  else if (state.result === "restore") state = await passwordScreen("recover");
+  else if (state.result === "set_password") {
+    if (state.code !== "no_backup") view.notify(wordsFor(state));
+    state = await passwordScreen("enroll");
+  } else {
+    view.notify(wordsFor(state));
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    state = await backup.status();
+  }
+}
+await view.showLocked();
+// Another tab may have started again already.
+if (localStorage.getItem("name") === name) localStorage.clear();
 location.reload();

@@ -1,6 +1,6 @@
 // What the page shows. Nothing here is needed to use the vault.
 
-import type { Outcome } from "hushvault-client";
+import type { On, Setback } from "hushvault-client";
 
 type Tone = "good" | "bad" | "";
 
@@ -93,7 +93,7 @@ export async function logPreparation(prepare: () => Promise<void>): Promise<void
   log("Prepared in the background, with no password.", "", performance.now() - start);
 }
 
-export async function timed<T extends Outcome>(
+export async function timed<T extends On | Setback>(
   call: () => Promise<T>,
   wordsFor: (outcome: T) => string,
 ): Promise<T> {
@@ -101,14 +101,10 @@ export async function timed<T extends Outcome>(
   requests = [];
   notify("Asking the vault…");
   const outcome = await call();
-  const [end, tone] = [
-    performance.now(),
-    ["enrolled", "key", "changed"].includes(outcome.result) ? "good" : "bad",
-  ] as const;
+  const [end, tone] = [performance.now(), outcome.result === "done" ? "good" : "bad"] as const;
   notify(wordsFor(outcome), tone);
-  if (outcome.result === "invalid") return outcome;
   log(wordsFor(outcome), tone, end - start);
-  if ("guessesLeft" in outcome) showTriesLeft(outcome.guessesLeft);
+  if (outcome.guessesLeft !== undefined) showTriesLeft(outcome.guessesLeft);
   byId("wait").textContent = `${Math.round(end - start)}`;
   const [sentAt = end] = requests;
   byId("parts").textContent =

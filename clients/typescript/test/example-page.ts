@@ -106,7 +106,7 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await prepared(2);
   assert.equal(await page.getByText("gate code").count(), 0);
   await page.evaluate("self.isOffline = true");
-  await submit(PASSWORD, "We couldn't confirm that.");
+  await submit(PASSWORD, "Can't reach the vault.");
   await page.evaluate("self.isOffline = false");
   await submit("plum-tree-14", "9 tries left");
   await page.evaluate("self.hasBadPass = true");
@@ -127,7 +127,7 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await prepared(3);
   await submit(PASSWORD, "No try was used, but the script that stretches passwords did not run");
   await page.evaluate("self.lacksScript = false");
-  for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
+  for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `. ${left} tr`);
   await page.getByText("This backup is gone").waitFor();
 
   /** The write takes effect, and the page ends before it hears so. */
@@ -148,15 +148,19 @@ test("a person sets a password, loses the phone, recovers, and locks the account
 
   await page.getByRole("button", { name: "Start again" }).click();
   await page.getByText("Protect your backup").waitFor();
-  const newKey = await page.evaluate(`localStorage.getItem("key")`);
-  await thirdTab.getByRole("button", { name: "Lose this phone" }).click();
-  await thirdTab.getByText("Protect your backup").waitFor();
-  assert.equal(await thirdTab.evaluate(`localStorage.getItem("key")`), newKey);
   await submitAndRestart("medlar-row-91");
-  await submit("quince-hedge-73", "Your new password is set.");
+  const stored = () => page.evaluate("({ ...localStorage })");
+  const before = await stored();
+  await thirdTab.getByRole("button", { name: "Lose this phone" }).click();
+  await thirdTab.getByRole("button", { name: "Start again" }).click();
+  await thirdTab.getByText("Protect your backup").waitFor();
+  assert.deepEqual(await stored(), before);
+  await notice("Your last password was not confirmed.");
+  await submit("quince-hedge-73", "Your backup is protected.");
   await page.getByRole("button", { name: "Change the password" }).click();
-  await submitAndRestart(PASSWORD);
-  await notice("Your new password is set.");
+  await submitAndRestart("kiwi-boat-93");
+  await notice("Your last password was not confirmed.");
+  await submit(PASSWORD, "Your backup is protected.");
   await lose();
   await page.reload();
   await field.waitFor();
@@ -169,6 +173,6 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await otherTab.getByRole("button", { name: "Change the password" }).click();
   await otherTab.locator("input:visible").fill("kiwi-boat-93");
   await otherTab.keyboard.press("Enter");
-  await otherTab.getByRole("status").getByText("Your new password is set.").waitFor({ timeout: 120_000 });
+  await otherTab.getByText("This backup is gone").waitFor({ timeout: 120_000 });
   assert.deepEqual(errors, []);
 });

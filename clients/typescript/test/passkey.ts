@@ -68,7 +68,10 @@ test("only the passkey that wrapped a key gives it back", async (t) => {
     })()`);
 
   await useANewAuthenticator(true);
-  const key = await run(`return [...(await backup.turnOn("plum-tree-41")).key]`);
+  // As two tabs would. The second waits its turn, and so makes no key of its own.
+  const turnOn = () => run(`return [...(await backup.turnOn("plum-tree-41")).key]`);
+  const [key] = await Promise.all([turnOn(), turnOn()]);
+  assert.deepEqual(await run(`return (await backup.keys()).keys.map((it) => [...it])`), [key]);
   const wrapped = (await run(
     `return (await backup.wrapForPasskey(await passkeySecret())).wrapped`,
   )) as string;

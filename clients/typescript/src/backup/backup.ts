@@ -39,7 +39,7 @@ export class Backup {
   async prepare(options?: CallOptions): Promise<void> {
     if (this.#isBusy || this.#preparing) return;
     const door = this.#door;
-    const opening = door.visit({}, options).then((visit) => door.openTheScreen(visit));
+    const opening = door.item.inTurn(async () => door.openTheScreen(await door.visit({}, options)));
     this.#preparing = opening.catch(() => {}).finally(() => (this.#preparing = undefined));
     await opening.then(({ account }) => account.prepare(options), setbackIn);
   }
@@ -148,7 +148,7 @@ export class Backup {
     const visit = await this.#door.visit({}, options);
     const { guessesLeft, fleet, version } = await this.#door.look(this.#door.account(visit).account, visit);
     const { unfinished, confirmed } = visit.state;
-    if (guessesLeft === undefined) throw new Halt("no_backup");
+    if (guessesLeft === undefined) throw new Halt(confirmed ? "backup_gone" : "no_backup");
     if (unfinished === "password") throw new Halt("unfinished_password");
     if (!confirmed) throw new Halt("no_key");
     if (unfinished) throw new Halt("unfinished_turn_off");
@@ -162,7 +162,7 @@ export class Backup {
     this.#isBusy = true;
     try {
       await this.#preparing;
-      return await work();
+      return await this.#door.item.inTurn(work);
     } catch (error) {
       return setbackIn(error);
     } finally {

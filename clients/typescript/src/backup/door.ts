@@ -11,7 +11,7 @@ import type { Fleet } from "../protocol/fleet.js";
 import { join } from "../protocol/primitives.js";
 import type { BackupOptions, Grant, Need } from "./options.js";
 import { Halt, setbackIn } from "./results.js";
-import { Item, type State, type Write } from "./state.js";
+import { GONE, Item, withNoRecord, type State, type Write } from "./state.js";
 
 const REFRESH_AFTER_MS = 24 * 3_600_000;
 
@@ -64,7 +64,7 @@ export class Door {
       if (named.result !== "confirmed") throw new Halt(named);
     }
     if (generation > state.generation)
-      state = await this.item.update(() => ({ generation, confirmed: null, unfinished: null }));
+      state = await this.item.update((it) => ({ ...withNoRecord(it), generation, unfinished: null }));
     return { name: nameOf(this.name, generation), credentials, state, signal };
   }
 
@@ -97,20 +97,12 @@ export class Door {
   async look(account: Account, visit: Visit): Promise<Sight> {
     const status = await account.status(visit);
     const isGone = status.result === "no_account" || status.result === "locked";
-    if (isGone && (visit.state.unfinished === "erasure" || visit.state.confirmed))
-      visit.state = await this.forgetTheRecord();
+    if (isGone && (visit.state.unfinished === "erasure" || (visit.state.confirmed?.version ?? GONE) !== GONE))
+      visit.state = await this.item.update(withNoRecord);
     if (status.result !== "active" && status.result !== "no_account") throw new Halt(status);
     const present = await account[PRESENT](visit);
     if ("result" in present) throw new Halt(present);
     return { ...present, guessesLeft: status.result === "active" ? status.guessesLeft : undefined };
-  }
-
-  /** The keys stay. So does the doubt about an enrollment, which may yet arrive. */
-  forgetTheRecord(): Promise<State> {
-    return this.item.update((it) => ({
-      confirmed: null,
-      unfinished: it.unfinished === "password" ? "password" : null,
-    }));
   }
 
   async #grant(need: Need): Promise<Grant> {

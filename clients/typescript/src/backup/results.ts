@@ -37,6 +37,10 @@ const CAUSES = {
     "the backup was changed on another device; restore it, or set a new password",
   ],
   no_backup: ["set_password", "there is no backup; set a password to turn it on"],
+  backup_gone: [
+    "set_password",
+    "the backup was removed, and not from this device; to turn it on, set a password that you have not used",
+  ],
   unfinished_password: ["set_password", "a new password may or may not have been set; set one again"],
   unfinished_turn_off: [
     "set_password",

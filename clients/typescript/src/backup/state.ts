@@ -8,6 +8,8 @@ import type { SecureStore } from "./options.js";
 import { Halt } from "./results.js";
 
 const FORMAT = 1;
+/** No record has this version. It marks one that went although this device did not turn it off. */
+export const GONE = 0;
 
 export type Write = "password" | "erasure";
 
@@ -29,6 +31,12 @@ export const keeping = ({ keys }: State, key: string): Partial<State> => ({
   keys: [key, ...keys.filter((it) => it !== key)],
 });
 
+/** The vault has no record. The keys stay, and so does the doubt about an enrollment, which may yet arrive. */
+export const withNoRecord = ({ confirmed, unfinished }: State): Partial<State> =>
+  unfinished === "erasure"
+    ? { confirmed: null, unfinished: null }
+    : { confirmed: confirmed && { ...confirmed, version: GONE, check: null } };
+
 /** One name's item in the store. */
 export class Item {
   readonly #name: string;
@@ -38,6 +46,12 @@ export class Item {
     name: string,
   ) {
     this.#name = `hushvault.backup.${hash(name)}`;
+  }
+
+  /** A browser's tabs share its store, so they take turns. */
+  async inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const locks = (globalThis.navigator as Navigator | undefined)?.locks;
+    return locks ? await locks.request(this.#name, work) : work();
   }
 
   async load(): Promise<State> {

@@ -5,17 +5,33 @@ import { PRESENT, SPELLING, type Present } from "../account.js";
 import type { CallOptions } from "../options.js";
 import { checkOf } from "./check.js";
 import type { Door, Sight, Visit } from "./door.js";
-import { Halt, instead, on, type On } from "./results.js";
-import { keeping, type State } from "./state.js";
+import { Halt, instead, on, setbackIn, type On } from "./results.js";
+import { keeping, withNoRecord, type State } from "./state.js";
 
 /** For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes. */
 const READY_FOR_MS = 120_000;
 
 export async function restore(door: Door, password: string, options?: CallOptions): Promise<On> {
   const ready = door.screen?.ready;
-  const isReady = ready && Math.abs(Date.now() - ready.since) < READY_FOR_MS;
-  if (isReady) mayTry(await door.item.load());
-  const { sight } = isReady ? ready : await beginATry(door, options);
+  if (ready && Math.abs(Date.now() - ready.since) < READY_FOR_MS) {
+    mayTry(await door.item.load());
+    try {
+      return await recoverAndMove(door, password, ready.sight, options);
+    } catch (error) {
+      const { code, guessesLeft } = setbackIn(error);
+      // The credentials or the generation may be out of date. The same try again is no second guess.
+      if (!["credentials", "bad_pass", "locked"].includes(code) || guessesLeft !== undefined) throw error;
+    }
+  }
+  return recoverAndMove(door, password, (await beginATry(door, options)).sight, options);
+}
+
+async function recoverAndMove(
+  door: Door,
+  password: string,
+  sight: Sight,
+  options?: CallOptions,
+): Promise<On> {
   const { account } = door.screen!;
   let result = await recover(door, password, sight, options);
   // The key is safe in either fleet, and the next restore goes on with a move that fails.
@@ -37,8 +53,8 @@ export async function turnOff(door: Door, password: string, options?: CallOption
     const outcome = await door.screen!.account.erase(password, options);
     if (outcome.result !== "erased" && outcome.result !== "no_account")
       throw await door.failedWrite(outcome, visit.state.unfinished);
-    await door.forgetTheRecord();
   }
+  await door.item.update((it) => ({ ...withNoRecord(it), confirmed: null }));
   door.screen = undefined;
 }
 

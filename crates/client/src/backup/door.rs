@@ -9,7 +9,7 @@ use hushvault_protocol::{FleetId, Version};
 use tokio::time::Instant;
 
 use super::setback::{Cause, Setback};
-use super::state::{Item, State, Write};
+use super::state::{GONE, Item, State, Write};
 use crate::generation::unchecked_name;
 use crate::{Account, AccountId, Client, Credentials, Obstacle, Options, Outcome};
 
@@ -93,7 +93,8 @@ impl Door {
                 .name_in_generation(name, generation, earlier, options))
             .await?;
             state = self.item.update(|it| {
-                (it.generation, it.confirmed, it.unfinished) = (generation, None, None);
+                it.lose_the_record();
+                (it.generation, it.unfinished) = (generation, None);
             })?;
         }
         let name = unchecked_name(&self.name, generation).map_err(|it| Outcome::Invalid {
@@ -121,8 +122,8 @@ impl Door {
         let status = account.status().await;
         let is_erasing = visit.state.unfinished == Some(Write::Erasure);
         let is_gone = matches!(status, Outcome::NoAccount | Outcome::Locked);
-        if is_gone && (is_erasing || visit.state.confirmed.is_some()) {
-            visit.state = self.forget_the_record()?;
+        if is_gone && (is_erasing || (visit.state.confirmed.iter()).any(|it| it.version != GONE)) {
+            visit.state = self.item.update(State::lose_the_record)?;
         }
         let guesses_left = match status {
             Outcome::Active { guesses_left } => Some(guesses_left),
@@ -134,14 +135,6 @@ impl Door {
             guesses_left,
             fleet,
             version,
-        })
-    }
-
-    /// The keys stay. So does the doubt about an enrollment, which may yet arrive.
-    pub fn forget_the_record(&self) -> Result<State, Setback> {
-        self.item.update(|it| {
-            it.confirmed = None;
-            it.unfinished.take_if(|it| *it == Write::Erasure);
         })
     }
 

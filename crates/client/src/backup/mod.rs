@@ -146,7 +146,10 @@ impl Backup {
         let mut visit = self.door.visit(Need::SignIn).await?;
         let mut account = self.door.account(&visit)?;
         let sight = self.door.look(&mut account, &mut visit).await?;
-        let guesses_left = sight.guesses_left.ok_or(Cause::NoBackup)?;
+        let guesses_left = sight.guesses_left.ok_or(match visit.state.confirmed {
+            Some(_) => Cause::BackupGone,
+            None => Cause::NoBackup,
+        })?;
         let cause = match (visit.state.unfinished, visit.state.confirmed) {
             (Some(Write::Password), _) => Cause::UnfinishedPassword,
             (_, None) => Cause::NoKey,

@@ -45,6 +45,10 @@ pub(super) enum Cause {
     ChangedElsewhere,
     #[error("there is no backup; set a password to turn it on")]
     NoBackup,
+    #[error(
+        "the backup was removed, and not from this device; to turn it on, set a password that you have not used"
+    )]
+    BackupGone,
     #[error("a new password may or may not have been set; set one again")]
     UnfinishedPassword,
     #[error("the backup may yet be turned off; turn it off again, or set a password to keep it")]
@@ -82,7 +86,9 @@ impl From<Cause> for Setback {
             next: match cause {
                 NotThePassword | MistypedCode | OtherPasskey => Next::Retype,
                 NoKey | ChangedElsewhere => Next::Restore,
-                NoBackup | UnfinishedPassword | UnfinishedTurnOff | NoCheck => Next::SetPassword,
+                NoBackup | BackupGone | UnfinishedPassword | UnfinishedTurnOff | NoCheck => {
+                    Next::SetPassword
+                }
                 NoCredentials | BadGeneration | NotSaved | UnreadableStore => Next::Failed,
             },
             code: cause.into(),

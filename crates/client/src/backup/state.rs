@@ -14,6 +14,8 @@ use super::setback::{Cause, Setback};
 use crate::BackupKey;
 
 const FORMAT: u32 = 1;
+/// No record has this version. It marks one that went although this device did not turn it off.
+pub(super) const GONE: Version = 0;
 
 /// The device's secure store, such as its keychain. It holds keys, so keep it out of the device's own backups.
 pub trait SecureStore: Send + Sync + 'static {
@@ -57,6 +59,16 @@ impl State {
     pub fn keep(&mut self, key: &BackupKey) {
         (self.keys).retain(|it| !bool::from(it.expose().ct_eq(key.expose())));
         self.keys.insert(0, key.clone());
+    }
+
+    /// The vault has no record. The keys stay, and so does the doubt about an enrollment, which may yet arrive.
+    pub fn lose_the_record(&mut self) {
+        if self.unfinished == Some(Write::Erasure) {
+            (self.confirmed, self.unfinished) = (None, None);
+        }
+        if let Some(it) = &mut self.confirmed {
+            (it.version, it.check) = (GONE, None);
+        }
     }
 
     pub fn confirm(&mut self, confirmed: Confirmed) {

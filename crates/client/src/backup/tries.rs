@@ -36,11 +36,26 @@ impl Backup {
     /// Gets the key from the vault. A wrong password costs a guess.
     pub async fn restore(&mut self, password: Password) -> Result<On, Setback> {
         let ready = self.screen.as_ref().and_then(|it| it.ready);
-        let mut sight = match ready.filter(|it| it.0.elapsed() < READY_FOR) {
-            Some((_, sight)) => may_try(&self.door.item.load()?).map(|()| sight)?,
-            None => self.begin_a_try().await?.1,
-        };
-        let mut on = self.recover(&password, sight).await?;
+        if let Some((_, sight)) = ready.filter(|it| it.0.elapsed() < READY_FOR) {
+            may_try(&self.door.item.load()?)?;
+            match self.recover_and_move(&password, sight).await {
+                // The credentials or the generation may be out of date. The same try again is no second guess.
+                Err(it)
+                    if matches!(it.code, "credentials" | "bad_pass" | "locked")
+                        && it.guesses_left.is_none() => {}
+                result => return result,
+            }
+        }
+        let (_, sight) = self.begin_a_try().await?;
+        self.recover_and_move(&password, sight).await
+    }
+
+    async fn recover_and_move(
+        &mut self,
+        password: &Password,
+        mut sight: Sight,
+    ) -> Result<On, Setback> {
+        let mut on = self.recover(password, sight).await?;
         // The key is safe in either fleet, and the next restore goes on with a move that fails.
         let is_in_the_predecessor = sight.fleet != self.door.client.fleet().fleet;
         let account = &mut self.screen().account;
@@ -49,7 +64,7 @@ impl Backup {
             && let Ok(present) = account.present().await
         {
             (sight.fleet, sight.version) = present;
-            on = self.recover(&password, sight).await.unwrap_or(on);
+            on = self.recover(password, sight).await.unwrap_or(on);
         }
         self.screen = None;
         Ok(on)
@@ -62,10 +77,14 @@ impl Backup {
         if sight.guesses_left.is_some() {
             (self.door.item).update(|it| it.unfinished = Some(Write::Erasure))?;
             match self.screen().account.erase(password).await {
-                Outcome::Erased | Outcome::NoAccount => self.door.forget_the_record()?,
+                Outcome::Erased | Outcome::NoAccount => {}
                 other => return Err(self.failed_write(other, visit.state.unfinished)),
-            };
+            }
         }
+        self.door.item.update(|it| {
+            it.lose_the_record();
+            it.confirmed = None;
+        })?;
         self.screen = None;
         Ok(())
     }
