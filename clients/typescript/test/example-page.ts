@@ -125,7 +125,7 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await page.evaluate("self.lacksScript = true");
   await lose();
   await prepared(3);
-  await submit(PASSWORD, "No try was used, but the script that stretches passwords did not run");
+  await submit(PASSWORD, "The script that stretches passwords did not run");
   await page.evaluate("self.lacksScript = false");
   for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `. ${left} tr`);
   await page.getByText("This backup is gone").waitFor();

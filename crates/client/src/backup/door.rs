@@ -82,7 +82,7 @@ impl Door {
             credentials,
             generation,
             earlier,
-        } = grant.map_err(|it| Cause::NoCredentials.from_the_app(it))?;
+        } = grant.map_err(|it| Cause::NoCredentials.because(it))?;
         if generation < state.generation {
             return Err(Cause::BadGeneration.into());
         }

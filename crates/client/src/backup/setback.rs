@@ -71,7 +71,7 @@ pub(super) enum Cause {
 
 impl Cause {
     /// For an error of the app's own callback or store.
-    pub fn from_the_app(self, error: impl std::fmt::Display) -> Setback {
+    pub fn because(self, error: impl std::fmt::Display) -> Setback {
         Setback {
             reason: format!("{self} ({error})"),
             ..self.into()

@@ -93,7 +93,7 @@ impl Item {
 
     pub fn load(&self) -> Result<State, Setback> {
         let text = self.store.get(&self.name);
-        let Some(text) = text.map_err(|it| Cause::NotSaved.from_the_app(it))? else {
+        let Some(text) = text.map_err(|it| Cause::NotSaved.because(it))? else {
             return Ok(State {
                 format: FORMAT,
                 generation: 0,
@@ -113,7 +113,7 @@ impl Item {
         change(&mut state);
         let text = Zeroizing::new(serde_json::to_string(&state).expect("a state is JSON"));
         let saved = self.store.set(&self.name, &text);
-        saved.map_err(|it| Cause::NotSaved.from_the_app(it))?;
+        saved.map_err(|it| Cause::NotSaved.because(it))?;
         Ok(state)
     }
 }

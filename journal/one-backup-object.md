@@ -1,0 +1,57 @@
+# One `Backup` object
+
+**Problem.** An independent review built an app from the guide. Every call worked. But a correct app had to learn 11 calls, 13 results and 18 obstacles, and to write the riskiest part itself: which key to keep after a write with no answer. The obvious reminder, `recover`, locked the account of a phone that held the key. A forgotten password ended at `exists` and `denied`.
+
+## Four rules
+
+1. **A key is stored before it is sent, and is never removed.** So no order of kills and late arrivals can lose one.
+2. **A password is set only by an enrollment or a reset.** Neither is a guess. Only `restore` and `turnOff` try a password, and one typed password costs one guess at most.
+3. **A write is noted before it leaves.** While a new password is `unfinished`, none is tried. Any write that succeeds ends all earlier ones, since each names the version that it replaces.
+4. **A key is said to be in force, or a password right, only while the account has the version that showed it.**
+
+[The stored state](../docs/backup.md#for-those-who-write-a-library) is one item, so each step is one atomic write.
+
+| call | stores | then sends | then stores |
+|---|---|---|---|
+| `turnOn`, with no record | a new key; `unfinished: password` | an enrollment | `confirmed`, at the version seen before plus one; no `unfinished` |
+| `turnOn` with a record, `changePassword` | `unfinished: password` | a reset with each held key, until one fits; a recall of that reset | `confirmed`, at the version that the recall shows; no `unfinished` |
+| `restore` | | a recovery | the key; `confirmed`, at the version seen before |
+| `turnOff` | `unfinished: erasure` | an erasure | no `confirmed`; no `unfinished` |
+| `startOver` | as `turnOn`; if no key fits or the name is locked, it asks the account service to end the generation | a status of each earlier generation | the generation; then as `turnOn` |
+| `restoreWithCode` | the key | | |
+
+Killed in the third column, the device has the key and the note. `status` then says `set_password`, and one more write settles everything. A write that is refused puts back the note that was there before.
+
+## Options
+
+| question | options | chosen, and why |
+|---|---|---|
+| A change of password | `change_password`, or a reset | A reset. It is no guess, so no late copy can cost one. The price is that the app must ask for the device's own lock. |
+| A new key | `replace_key`, or none | None: `turnOff` and `turnOn`, or `startOver`. `replace_key` is the one write after which two keys may each be in force. |
+| Writes in doubt | Store receipts and `resume`, or one note | The note. It doubts at least as much, and Rust's `on_receipt` cannot report a store that failed. The person sets a password once more, which they could not have trusted anyway. |
+| Which key a reset uses | A state for each key, or try all | Try all. A reset with another key is free, so an old recovery code or a lost race needs no case of its own. |
+| Starting over | The scope `delete` for every sign-in; ten junk guesses; the service deletes | The service. With the scope, a stolen sign-in destroys a key in one call. Junk guesses were not typed, and spend the fleet's allowance. |
+| The reminder | `recover`; a local hash; a local hash and the version | The last. A stale hash teaches a wrong password, which then costs real guesses. So a reminder needs the network. |
+| The code | 64 digits; words; Bech32m | Bech32m, from a library in each language. Its checksum is proved to catch any four substitutions, and a fixed length catches the rest of single typos. Words need a list for each language. |
+
+Only the chosen ones were built.
+
+## Wrong guesses
+
+- **That the public calls would do.** None gives the version. `Account` has an inner one for it now, a recall of an unused id.
+- **That a reset which hears `changed` has set its password.** Of two that race, both hear it. The loser is not stored, so a recall of its id tells them apart.
+- **That one of two racers always knows that it won.** If both are stored, the second was sent against two versions, and cannot tell which it replaced. Both devices then hear `changed_elsewhere`. The case first demanded one approval, failed, and now demands that the loser is never approved.
+- **That a reset makes the very next version.** The kill test delivered a killed reset just before its repeat. The repeat was done, and `status` then asked for a restore. A reset that follows an unfinished write and cannot show its version is now made once more.
+- **That `should_move` says whether the version was the old fleet's.** A killed move's last step arrived between the look and the recovery, with the same result. Now the fleet that was looked at decides.
+
+## What it costs
+
+TIMES
+
+## Limits
+
+- It keeps no memory of a try across a restart. A typo that got no answer, typed again after a kill, costs a second guess. An `Account` with a folder does not charge that.
+- A rollback uses versions again, so rule 4 can then be wrong.
+- After a change of password on one device, every other must restore once, since nothing free shows that the key is the same.
+- A device that never restores does not move its record to a successor.
+- Two processes on one store can overwrite each other's step, outside a browser.
