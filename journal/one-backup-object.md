@@ -46,7 +46,7 @@ Only the chosen ones were built.
 
 ## What it costs
 
-TIMES
+Each call first asks for credentials, the status and the version. A prepared restore does that ahead, and then sends one call, as an `Account` does. A reset adds three calls to learn its version.
 
 ## Limits
 
