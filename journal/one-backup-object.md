@@ -30,6 +30,7 @@ Killed in the third column, the device has the key and the note. `status` then s
 | A new key | `replace_key`, or none | None: `turnOff` and `turnOn`, or `startOver`. `replace_key` is the one write after which two keys may each be in force. |
 | Writes in doubt | Store receipts and `resume`, or one note | The note. It doubts at least as much, and Rust's `on_receipt` cannot report a store that failed. The person sets a password once more, which they could not have trusted anyway. |
 | Which key a reset uses | A state for each key, or try all | Try all. A reset with another key is free, so an old recovery code or a lost race needs no case of its own. |
+| A typo that is typed again after a kill | No memory; an anchor that goes with each verdict; one for life | One for life. It takes one write, and no kill can come between a verdict and its deletion. A broken box can then tell that this device repeats a typo. |
 | Starting over | The scope `delete` for every sign-in; ten junk guesses; the service deletes | The service. With the scope, a stolen sign-in destroys a key in one call. Junk guesses were not typed, and spend the fleet's allowance. |
 | The reminder | `recover`; a local hash; a local hash and the version | The last. A stale hash teaches a wrong password, which then costs real guesses. So a reminder needs the network. |
 | The code | 64 digits; words; Bech32m | Bech32m, from a library in each language. Its checksum is proved to catch any four substitutions, and a fixed length catches the rest of single typos. Words need a list for each language. |
@@ -50,7 +51,6 @@ Each call first asks for credentials, the status and the version. A prepared res
 
 ## Limits
 
-- It keeps no memory of a try across a restart. A typo that got no answer, typed again after a kill, costs a second guess. An `Account` with a folder does not charge that.
 - A rollback uses versions again, so rule 4 can then be wrong.
 - After a change of password on one device, every other must restore once, since nothing free shows that the key is the same.
 - A device that never restores does not move its record to a successor.

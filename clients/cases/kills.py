@@ -134,6 +134,8 @@ def look_around(device, request):
 def repeat(device, request):
     """The person tries again, and need not choose the same new password."""
     call = request[0]
+    if TYPO in request:
+        device.expect("retype wrong_password 9", *request)
     password = PASSWORD if call in ("restore", "turn_off") else LAST_PASSWORD
     return device.done(call, password), password
 
@@ -144,7 +146,7 @@ def judge(device, request, key, password):
         device.expect("set_password no_backup", "status")
         key = device.done("turn_on", password)
     found = device.person.vault("recover", password=password)
-    left = 9 if TYPO in request and found.endswith(" 9") else 10
+    left = 9 if TYPO in request else 10
     same(found, f"key {key} {left}")
     device.expect(f"done {key} {left}", "status")
     device.expect("done", "check_password", password)

@@ -25,7 +25,8 @@ import { Typing, type Field } from "./typing.js";
 /** After these no password will be typed again. */
 const ENDS_THE_SCREEN: Outcome["result"][] = ["key", "enrolled", "changed", "erased", "locked"];
 
-/** The package exports neither, so no app can call what they name. */
+/** The package exports none of these, so no app can call what they name. */
+export const ANCHOR_AT = Symbol("anchor at");
 export const PRESENT = Symbol("present");
 export const SPELLING = Symbol("spelling");
 
@@ -223,6 +224,11 @@ export class Account {
     const call = new Call(this.#platform, this.#settings, options?.signal);
     const version = await during(call, () => tickets.present(credentials, call)).catch(toFailure);
     return typeof version === "number" ? { fleet: bytesToHex(owner.fleet), version } : version;
+  }
+
+  /** For `Backup`: every try goes with this anchor, so a typo that is typed again at one record is no second guess. */
+  [ANCHOR_AT](anchor: Uint8Array): void {
+    for (const session of [this.#own, this.#moving?.old]) if (session) session.anchor.lasting = anchor;
   }
 
   /** For `Backup`: how the record that was last tried spells its password. */

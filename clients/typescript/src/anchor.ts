@@ -11,6 +11,8 @@ const [ANCHOR_BYTES, MARK_BYTES] = [32, 8];
 export type Verdicts = Map<string, () => void>;
 
 export class Anchor {
+  /** If it is set, every try goes with this, and nothing is stored. */
+  lasting?: Uint8Array;
   readonly #name: string;
   /** Of this account's latest try. It is empty if it could not be written. */
   #mark?: string;
@@ -26,7 +28,7 @@ export class Anchor {
 
   /** For a try that is about to leave. It makes one if there is none, and gives zeros if it cannot. */
   get(): Uint8Array | undefined {
-    if (!this.store) return undefined;
+    if (this.lasting || !this.store) return this.lasting;
     // The app has outlived that verdict, so this is as good as the next call of the account that gave it.
     this.verdicts.get(this.#name)?.();
     const mark = randomBytes(MARK_BYTES);

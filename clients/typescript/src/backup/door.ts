@@ -1,7 +1,7 @@
 // A `Backup`'s way to the vault: credentials, the generation, the fleet's file, and a first look at the account.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { BadAccount, PRESENT, type Account, type Present } from "../account.js";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { ANCHOR_AT, BadAccount, PRESENT, type Account, type Present } from "../account.js";
 import type { Client } from "../client.js";
 import { nameOf } from "../generations.js";
 import type { CallOptions } from "../options.js";
@@ -52,6 +52,8 @@ export class Door {
 
   async visit(need: Need, { signal }: CallOptions = {}): Promise<Visit> {
     let state = await this.item.load();
+    if (!state.anchor)
+      state = await this.item.update((it) => ({ anchor: it.anchor ?? bytesToHex(randomBytes(32)) }));
     await this.#keepTheFileCurrent();
     const { credentials, generation = 0, earlier = [] } = await this.#grant(need);
     if (generation < state.generation) throw new Halt("bad_generation");
@@ -69,9 +71,10 @@ export class Door {
   }
 
   /** It saves no receipt, since the state's `unfinished` doubts all that one would. */
-  account({ name, credentials }: Visit): Screen {
+  account({ name, credentials, state }: Visit): Screen {
     const onReceipt = (it: string) => void (screen.receipt = it);
     const account = unlessBad(() => this.client.account(name, credentials, { ...this.options, onReceipt }));
+    account[ANCHOR_AT](hexToBytes(state.anchor!));
     const screen: Screen = { name, account, receipt: "" };
     return screen;
   }

@@ -25,6 +25,8 @@ export type State = {
   confirmed: Confirmed | null;
   /** A write that may have left, and whose result is not stored. */
   unfinished: Write | null;
+  /** By it the fleet knows a typo that this device has tried before. It is made once, and is no secret. */
+  anchor: string | null;
 };
 
 export const keeping = ({ keys }: State, key: string): Partial<State> => ({
@@ -57,7 +59,7 @@ export class Item {
   async load(): Promise<State> {
     const text = await ofTheStore(() => this.store.getItem(this.#name));
     if (text === null || text === undefined)
-      return { format: FORMAT, generation: 0, keys: [], confirmed: null, unfinished: null };
+      return { format: FORMAT, generation: 0, keys: [], confirmed: null, unfinished: null, anchor: null };
     try {
       const state = JSON.parse(text) as State;
       if (isSound(state)) return state;
@@ -87,7 +89,7 @@ async function ofTheStore<T>(work: () => T | Promise<T>): Promise<T> {
 const isHex = (it: unknown) => typeof it === "string" && /^[0-9a-f]{64}$/.test(it);
 const isCount = (it: number) => Number.isSafeInteger(it) && it >= 0;
 
-function isSound({ format, generation, keys, confirmed: it, unfinished }: State): boolean {
+function isSound({ format, generation, keys, confirmed: it, unfinished, anchor }: State): boolean {
   const isCheck = (check: Check | null) =>
     check === null ||
     ([check.salt, check.hash].every(isHex) && isValidCost(check.cost) && typeof check.folded === "boolean");
@@ -95,6 +97,7 @@ function isSound({ format, generation, keys, confirmed: it, unfinished }: State)
     format === FORMAT &&
     isCount(generation) &&
     keys.every(isHex) &&
+    (anchor === null || isHex(anchor)) &&
     [null, "password", "erasure"].includes(unfinished) &&
     (it === null || ([it.key, it.fleet].every(isHex) && isCount(it.version) && isCheck(it.check)))
   );

@@ -9,7 +9,7 @@ use hushvault_protocol::{FleetId, Version};
 use tokio::time::Instant;
 
 use super::setback::{Cause, Setback};
-use super::state::{GONE, Item, State, Write};
+use super::state::{Anchor, GONE, Item, State, Write};
 use crate::generation::unchecked_name;
 use crate::{Account, AccountId, Client, Credentials, Obstacle, Options, Outcome};
 
@@ -76,6 +76,10 @@ pub(super) struct Sight {
 impl Door {
     pub async fn visit(&mut self, need: Need) -> Result<Visit, Setback> {
         let mut state = self.item.load()?;
+        if state.anchor.is_none() {
+            let anchor = Some(Anchor(rand::random()));
+            state = self.item.update(|it| it.anchor = it.anchor.or(anchor))?;
+        }
         self.keep_the_file_current();
         let grant = (self.credentials)(need).await;
         let Grant {
@@ -113,6 +117,7 @@ impl Door {
         let account = (self.client).account(visit.name.as_str(), credentials, options);
         let mut account = account.map_err(Outcome::from)?;
         account.on_receipt(|_| {});
+        (visit.state.anchor.iter()).for_each(|it| account.anchor_at(it.0));
         let tell = self.tell.clone();
         account.on_obstacle(move |it| tell(it));
         Ok(account)

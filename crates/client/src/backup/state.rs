@@ -36,7 +36,12 @@ pub(super) struct State {
     pub confirmed: Option<Confirmed>,
     /// A write that may have left, and whose result is not stored.
     pub unfinished: Option<Write>,
+    pub anchor: Option<Anchor>,
 }
+
+/// By it the fleet knows a typo that this device has tried before. It is made once, and is no secret.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Anchor(#[serde(with = "hushvault_protocol::bytes")] pub [u8; 32]);
 
 /// While the account is at this version in this fleet, its record holds this key.
 #[derive(Serialize, Deserialize)]
@@ -100,6 +105,7 @@ impl Item {
                 keys: Vec::new(),
                 confirmed: None,
                 unfinished: None,
+                anchor: None,
             });
         };
         let state = serde_json::from_str::<State>(&Zeroizing::new(text)).ok();

@@ -7,8 +7,20 @@ use hushvault_protocol::{FleetId, Version};
 
 use super::Account;
 use super::errands::{ask, failure, whereabouts_in};
-use crate::machine::Question;
+use crate::machine::{AnchorStore, Question};
 use crate::{Obstacle, Outcome, Spelling};
+
+struct Lasting([u8; 32]);
+
+impl AnchorStore for Lasting {
+    fn get(&mut self) -> [u8; 32] {
+        self.0
+    }
+
+    fn release(&mut self) {}
+
+    fn remove(&mut self) {}
+}
 
 impl Account {
     /// The account's version in the fleet that last answered for it, from a moment after this call began.
@@ -20,6 +32,12 @@ impl Account {
             Answer::Locked => Err(Outcome::Locked),
             other => Err((whereabouts_in(other).err()).unwrap_or(failure(Obstacle::FalseFleet))),
         }
+    }
+
+    /// Every try goes with this anchor, so a typo that is typed again at one record is no second guess.
+    pub(crate) fn anchor_at(&mut self, anchor: [u8; 32]) {
+        self.sessions_mut()
+            .for_each(|it| it.keep_anchor_in(Lasting(anchor)));
     }
 
     /// How the record that was last tried spells its password.
