@@ -214,6 +214,17 @@ def a_receipt_of_the_old_fleet_guards_the_password_though_no_file_has_named_both
 
 
 @case
+def a_receipt_of_the_same_name_in_a_fleet_that_it_has_not_come_from_refuses_nothing(stage: Stage) -> None:
+    choose_a_folder(stage)
+    enroll_in_the_old(stage)
+    same(stage.fleet.rust("enroll", stage.name, password=PASSWORD, key=stage.key), "enrolled 10")
+    stage.new_phone(stage.other.file, stage.other.credentials(stage.name), stored="unsaved")
+    stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD)
+    stage.new_phone(stored="unsaved")
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
 def nothing_leaves_for_a_successor_whose_pepper_is_wrong(stage: Stage) -> None:
     credentials = f"{with_pepper(stage, bytes(32))},{stage.other.credentials(stage.name)}"
     stage.new_phone({**stage.fleet.file, "predecessor": stage.other.file}, credentials)

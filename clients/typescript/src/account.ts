@@ -392,7 +392,7 @@ export class Account {
     options?: CallOptions,
   ): Promise<Outcome> {
     const [moving, timed] = [this.#moving, this.#timed(options)];
-    if (!moving) return timed(run);
+    if (!moving) return this.#doubts.weighForeign(this.#own, request, timed).then(() => timed(run));
     const here = () => this.#doubts.here(moving, request, run, timed);
     // After an erasure the old fleet cannot tell whether the new one has a record.
     if (moving.old.mayHaveErased(request)) moving.lookAgain();

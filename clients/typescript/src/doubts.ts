@@ -9,7 +9,7 @@
 import { ANY_WRITES, carried, merged, namesAWrite, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import { inDoubt, isGone, type Moving } from "./moving.js";
-import { Stop, isLocked, type Outcome } from "./outcome.js";
+import { OBJECTIONS, Stop, isLocked, type Outcome } from "./outcome.js";
 import { decodeReceipt, encodeReceipt } from "./protocol/receipt.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
@@ -126,6 +126,30 @@ export class Doubts {
     return this.sessions[0].owner.account;
   }
 
+  /** Comes before a request in this session's fleet, which alone knows whether the account has come from another. */
+  async weighForeign(
+    { tickets, credentials }: Session,
+    request: Request | undefined,
+    timed: Timed,
+  ): Promise<void> {
+    if (request?.purpose !== "exchange" || !this.places.hasForeign) return;
+    let hasMoved = true;
+    try {
+      hasMoved = (await timed((call) => tickets.open("origin", credentials, call))).kind === "whereabouts";
+    } catch (stop) {
+      const failure = toFailure(stop);
+      if (failure.result === "refused" || failure.result === "denied") {
+        if (request.name !== "recover") this.turnDown().catch(() => {});
+        throw stop;
+      }
+      // A box of 0.3.0 does not know the question. Otherwise there is no record to try, as the request will hear.
+      if (!("reason" in failure) || failure.reason !== OBJECTIONS.malformed) return;
+    }
+    this.places.settleForeign(hasMoved);
+    this.#load();
+    if (!this.#isLoaded) throw new Stop("not_saved");
+  }
+
   /** For a write that may never reach a session. One that is invalid has no request. */
   async announce(request: Request | undefined, timed: Timed): Promise<void> {
     const { keeper } = this;
@@ -155,6 +179,7 @@ export class Doubts {
     timed: Timed,
   ): Promise<Outcome> {
     const { session, old } = moving;
+    if (this.places.hasForeign) await this.weighForeign(session, request, timed);
     const other = this.sessions.find((it) => it !== session)!;
     const mayAsk = other === old && request?.name !== "delete";
     const { name } = request ?? { name: "resume" };

@@ -21,8 +21,8 @@ export type Stored = {
 /**
  * A set of receipts, of any accounts. So no process or tab overwrites another's: it removes only what it has read.
  * Nothing shows whose a damaged one is. So it stays, and each account takes it for its own once, and leaves a note.
- * So it does a receipt that it cannot check, unless that has another name's mark: the account may have moved from that
- * one's fleet.
+ * A whole receipt that it cannot check is foreign, unless it has another name's mark. That counts as damaged too if the
+ * account has moved, since it may have come from that receipt's fleet.
  */
 export type Store = Partial<Lagging> & {
   list(): Stored[];
@@ -159,6 +159,9 @@ export class Places {
   #known = new Map<string, string>();
   /** The keys to note once a receipt is saved that stands for them too. */
   readonly #damaged = new Set<string>();
+  /** Their keys, as of the last look. They count once the account is known to have moved. */
+  #foreign: string[] = [];
+  #hasMoved = false;
   /** A known one has no mark, and so other accounts would take it for theirs. */
   #lacksAMark = false;
 
@@ -175,6 +178,7 @@ export class Places {
 
   /** Hands over what has appeared since the last look, and may be the account's. Gives false if it cannot look. */
   load(takeUp: (receipt: string) => void): boolean {
+    this.#foreign = [];
     return succeeds(() => {
       for (const stored of this.store?.list() ?? []) {
         const [{ key }, receipt] = [stored, this.#read(stored)];
@@ -184,11 +188,24 @@ export class Places {
           this.#known.set(key, receipt);
         } else if (!this.#isAStrangers(stored) && !this.#damaged.has(key)) {
           if (this.#notesOf(key).some((it) => this.store!.hasNote(it))) continue;
-          takeUp(receipt);
-          this.#damaged.add(key);
+          if (stored.isDamaged || this.#hasMoved) {
+            takeUp(receipt);
+            this.#damaged.add(key);
+          } else this.#foreign.push(key);
         }
       }
     });
+  }
+
+  get hasForeign(): boolean {
+    return this.#foreign.length > 0;
+  }
+
+  /** If the account has moved, the next look hands the foreign receipts over. If not, they are never its own. */
+  settleForeign(hasMoved: boolean): void {
+    this.#hasMoved = hasMoved;
+    for (const key of hasMoved ? [] : this.#foreign)
+      succeeds(() => this.#notesOf(key).forEach(this.store!.addNote));
   }
 
   async save(text: string): Promise<void> {

@@ -26,6 +26,7 @@ const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
   recall_reset: ["changed", "unseen"],
   whereabouts: ["whereabouts"],
   move: ["ticket"],
+  origin: ["whereabouts", "active"],
 };
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;

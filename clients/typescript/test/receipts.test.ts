@@ -203,17 +203,21 @@ test("in Node a result counts as shown unless an exception or a signal ends the 
 });
 
 // See journal/bugs/receipt-of-a-dropped-fleet.md.
-test("a receipt of an unknown fleet refuses one try, unless it has another name's mark", async (t) => {
+test("a receipt of an unknown fleet refuses one try, only if the account may have come from there", async (t) => {
   const writer = new Phone();
   await writer.doubt(change, "lose");
   const text = encodeReceipt(decodeReceipt(writer.receipt!, OWNER)!, {
     ...OWNER,
     fleet: sha256(OWNER.fleet),
   });
-  for (const [name, first] of [
-    [fileName(text), "refused maybe_changed"],
-    [fileName(text).replace(/\..*\./, "."), "refused maybe_changed"],
-    [fileName(text, "ben"), "key 10"],
+  const unmarked = fileName(text).replace(/\..*\./, ".");
+  for (const [name, hasArrived, first] of [
+    [fileName(text), true, "refused maybe_changed"],
+    [fileName(text), undefined, "refused maybe_changed"],
+    [fileName(text), false, "key 10"],
+    [unmarked, true, "refused maybe_changed"],
+    [unmarked, false, "key 10"],
+    [fileName(text, "ben"), true, "key 10"],
   ] as const) {
     const [storage, folder] = [newStorage(), newFolder(t)];
     storage.setItem(`hushvault receipt ${text}`, name.replace(".receipt", ""));
@@ -221,9 +225,12 @@ test("a receipt of an unknown fleet refuses one try, unless it has another name'
     writeFileSync(`${folder}/${name}`, text);
     for (const keepReceiptsIn of [storage, folder]) {
       const phone = new Phone();
+      phone.vault.hasArrived = hasArrived;
       for (const expected of [first, "key 10"]) {
         phone.restart({ keepReceiptsIn });
         assert.equal(await phone.ask(recover(OLD)), expected);
+        // What it has learned is kept.
+        phone.vault.hasArrived = undefined;
       }
     }
   }

@@ -40,6 +40,8 @@ export const idIn = (finish: Heard) =>
 
 export const RECOVER_AGAIN = 3;
 
+const ORIGIN = 9;
+
 export class Vault {
   record?: NewRecord;
   version = 0;
@@ -70,6 +72,9 @@ export class Vault {
     }
   }
 
+  /** A box of 0.3.0 cannot say. */
+  hasArrived?: boolean = false;
+
   readonly serve = (heard: Heard): Uint8Array | number => {
     if (heard.kind === "probe") return HINT.working;
     return heard.kind === "open" ? this.#open(new Reader(heard.message)) : this.#finish(heard);
@@ -90,10 +95,11 @@ export class Vault {
       if (this.wrong.includes(id)) return join(3, this.guessesLeft);
       return this.guessesLeft === 0 ? ANSWER.locked : ANSWER.unseen(this.version);
     }
+    if (purpose === ORIGIN && this.hasArrived !== false) return this.hasArrived ? join(17, 4) : join(14, 0);
     if (purpose === WRITE) return join(1, ticket);
     if (this.guessesLeft === 0) return ANSWER.locked;
     if (!this.record) return ANSWER.noAccount;
-    if (purpose === STATUS) return join(8, this.guessesLeft);
+    if (purpose === STATUS || purpose === ORIGIN) return join(8, this.guessesLeft);
     const { cost } = this.record;
     const numbers = [this.version, cost.memory_kib, cost.passes, cost.lanes].map(varint);
     return join(0, ticket, this.#share.toBytes(), ...numbers);

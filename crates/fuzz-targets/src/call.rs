@@ -227,6 +227,7 @@ impl Target for Calls {
             Purpose::Reset,
             Purpose::Whereabouts(predecessor()),
             Purpose::Move,
+            Purpose::Origin,
         ]
         .map(|purpose| phone::open(1, purpose));
         let movers = (ENROLLED + 3..).zip(MOVERS);

@@ -54,7 +54,7 @@ impl Scope {
     /// A ticket is given only if the scope allows some use of it.
     pub fn may_open(self, purpose: Purpose) -> bool {
         match purpose {
-            Purpose::Status | Purpose::Whereabouts(_) | Purpose::Move => true,
+            Purpose::Status | Purpose::Origin | Purpose::Whereabouts(_) | Purpose::Move => true,
             Purpose::Write => self.has_any(ENROLL | DELETE),
             Purpose::Reset => self.has_any(RESET),
             Purpose::Exchange

@@ -14,6 +14,7 @@ const PURPOSES = [
   "reset",
   "whereabouts",
   "move",
+  "origin",
 ] as const;
 // Only older apps send a memo or a try after one, and hear `retyped`.
 const FINISHES = ["try", "enroll", "reset", "delete", "move", "memo", "try_after", "anchored_try"] as const;

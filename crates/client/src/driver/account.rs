@@ -3,6 +3,7 @@
 mod doubts;
 mod errands;
 mod moving;
+mod origin;
 mod present;
 
 use std::future::poll_fn;
@@ -286,7 +287,10 @@ impl Account {
 
     async fn dispatch(&mut self, request: AppRequest) -> Outcome {
         if self.moving.is_none() {
-            let outcome = self.make(request.clone()).await;
+            let outcome = match Box::pin(self.weigh_foreign_receipts(&request)).await {
+                Ok(()) => self.make(request.clone()).await,
+                Err(outcome) => outcome,
+            };
             return self.with_earlier_calls(&request, outcome);
         }
         if let Some(reason) = self.session.flaw_in(&request) {

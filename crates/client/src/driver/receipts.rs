@@ -9,8 +9,9 @@
 //! NOTE.FLOOR.told    empty: one account found no room for the receipt that should replace one file, and it had this floor
 //! ```
 //!
-//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once. So it does a
-//! receipt that it cannot check, unless that has another name's mark: the account may have moved from that one's fleet.
+//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once. A whole receipt
+//! that it cannot check is *foreign*, unless it has another name's mark. That counts as damaged too if the account has
+//! moved, since it may have come from that receipt's fleet.
 //!
 //! A file that cannot be replaced doubts more than its successor, but for two things: it would have the person warned
 //! again, and may pass for the latest write's. A `.told` file mends both, and needs no room. If not even that can be
@@ -59,6 +60,9 @@ struct Folder {
     known: Vec<String>,
     /// To note once a receipt is saved that stands for them too.
     damaged: Vec<String>,
+    /// As of the last look. They count once the account is known to have moved.
+    foreign: Vec<String>,
+    has_moved: bool,
     /// Every file that it has read or made, with the floor that was told of it. If one that will not go were read again,
     /// it would have every try refused.
     seen: HashSet<(String, Option<Told>)>,
@@ -76,12 +80,14 @@ impl std::fmt::Debug for Receipts {
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
         self.confirm_warning();
-        let (known, damaged, seen) = Default::default();
+        let (known, damaged, foreign, has_moved, seen) = Default::default();
         self.lock().folder = Some(Folder {
             path,
             bindings,
             known,
             damaged,
+            foreign,
+            has_moved,
             seen,
         });
     }
@@ -94,6 +100,20 @@ impl Receipts {
     pub fn load(&self) -> io::Result<Vec<String>> {
         self.confirm_earlier_warnings();
         (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), Folder::load)
+    }
+
+    pub fn has_foreign(&self) -> bool {
+        (self.lock().folder.as_ref()).is_some_and(|it| !it.foreign.is_empty())
+    }
+
+    /// If the account has moved, the next look hands the foreign receipts over. If not, they are never its own.
+    pub fn settle_foreign(&self, has_moved: bool) {
+        if let Some(folder) = &mut self.lock().folder {
+            folder.has_moved = has_moved;
+            for file in folder.foreign.iter().filter(|_| !has_moved) {
+                folder.take_note(file);
+            }
+        }
     }
 
     /// No other thread saves between the making of the receipt and its saving.
@@ -126,15 +146,20 @@ impl Receipts {
 impl Folder {
     fn load(&mut self) -> io::Result<Vec<String>> {
         let mut new = Vec::new();
+        self.foreign.clear();
         for (name, told, text) in self.unseen_files()? {
             let own = self.parse(&text);
-            let is_noted = |it| self.path.join(note(&name, it) + NOTED).exists();
             let [marked, unmarked] = [self.name_of(&text), hash(&text) + ENDING];
-            let is_a_strangers = name.starts_with(&hash(&text))
-                && mark(&name).is_some_and(|it| Some(it) != mark(&marked));
+            let is_whole = name.starts_with(&hash(&text));
+            let is_a_strangers =
+                is_whole && mark(&name).is_some_and(|it| Some(it) != mark(&marked));
             let list = match own {
                 Some(_) => &mut self.known,
-                None if is_a_strangers || self.bindings.iter().any(is_noted) => continue,
+                None if is_a_strangers || self.notes(&name).any(|it| it.exists()) => continue,
+                None if is_whole && !self.has_moved => {
+                    self.foreign.push(name);
+                    continue;
+                }
                 None => &mut self.damaged,
             };
             list.retain(|it| *it != name);
@@ -228,17 +253,15 @@ impl Folder {
     /// The new receipt is durable before any old one goes.
     fn replace(&mut self, receipt: Option<&str>) -> io::Result<()> {
         let name = receipt.map(|it| self.write(it)).transpose()?;
-        let (path, bindings) = (&self.path, &self.bindings);
-        let notes = |file: &str| {
-            Vec::from_iter(bindings.iter().map(|it| path.join(note(file, it) + NOTED)))
-        };
-        let is_noted = |it: &mut String| notes(it).iter().all(|it| File::create(it).is_ok());
-        let mut over = Vec::from_iter(self.damaged.extract_if(.., is_noted));
+        let (mut over, damaged) =
+            (self.damaged.iter().cloned()).partition::<Vec<_>, _>(|it| self.take_note(it));
+        self.damaged = damaged;
         // A file of that name may have been damaged before, and may be again.
-        for note in name.iter().flat_map(|it| notes(it)) {
+        for note in name.iter().flat_map(|it| self.notes(it)) {
             fs::remove_file(note).ok();
         }
         self.known.retain(|it| Some(it) != name.as_ref());
+        let path = &self.path;
         let goes =
             |old: &mut String| !fs::remove_file(path.join(old)).is_err_and(|it| !is_gone(&it));
         over.extend(self.known.extract_if(.., goes));
@@ -247,6 +270,14 @@ impl Folder {
         self.known.extend(name.clone());
         self.seen.extend(name.map(|it| (it, None)));
         Ok(())
+    }
+
+    fn notes(&self, file: &str) -> impl Iterator<Item = PathBuf> {
+        (self.bindings.iter()).map(move |it| self.path.join(note(file, it) + NOTED))
+    }
+
+    fn take_note(&self, file: &str) -> bool {
+        self.notes(file).all(|it| File::create(it).is_ok())
     }
 
     fn forget_floors(&self, files: &[String], names: &[String]) {

@@ -645,21 +645,28 @@ fn file_name(receipt: &str, account: &str) -> String {
 
 /// See journal/bugs/receipt-of-a-dropped-fleet.md.
 #[tokio::test(start_paused = true)]
-async fn a_receipt_of_an_unknown_fleet_refuses_one_try_unless_it_is_another_names() {
+async fn a_receipt_of_an_unknown_fleet_refuses_one_try_only_if_the_account_may_have_come_from_there()
+ {
     let receipt = format!("0580{}", "01".repeat(57));
     let unmarked = hex::encode(Sha256::digest(&receipt)) + ".receipt";
-    for (name, first) in [
-        (file_name(&receipt, "ana"), "refused"),
-        (unmarked, "refused"),
-        (file_name(&receipt, "ben"), "key"),
+    for (name, has_arrived, first) in [
+        (file_name(&receipt, "ana"), Some(true), "refused"),
+        (file_name(&receipt, "ana"), None, "refused"),
+        (file_name(&receipt, "ana"), Some(false), "key"),
+        (unmarked.clone(), Some(true), "refused"),
+        (unmarked, Some(false), "key"),
+        (file_name(&receipt, "ben"), Some(true), "key"),
     ] {
         let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+        network.vault.lock().unwrap().has_arrived = has_arrived;
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join(&name), &receipt).unwrap();
         for expected in [first, "key"] {
             let mut account = network.process(folder.path());
             let outcome = account.recover(Password::new(PASSWORD)).await;
             assert_eq!(outcome.name(), expected);
+            // What it has learned is kept.
+            network.vault.lock().unwrap().has_arrived = None;
         }
         assert!(folder.path().join(name).exists());
     }

@@ -40,6 +40,8 @@ pub struct Vault {
     left: HashMap<Share, u8>,
     tags: HashSet<(Version, [u8; 32])>,
     pub knows_no_anchors: bool,
+    /// A box of 0.3.0 cannot say.
+    pub has_arrived: Option<bool>,
     pub changed: HashSet<Share>,
     pub last_change: Option<Share>,
     /// The ids of the enrollments and the resets that have taken effect.
@@ -119,6 +121,7 @@ impl Vault {
             left: HashMap::new(),
             tags: HashSet::new(),
             knows_no_anchors: false,
+            has_arrived: Some(false),
             changed: HashSet::new(),
             last_change: None,
             done: HashSet::new(),
@@ -234,6 +237,11 @@ impl Vault {
             ))
         };
         match (purpose, &self.record) {
+            (Purpose::Origin, _) => match self.has_arrived {
+                Some(true) => Answer::Whereabouts(hushvault_protocol::moving::Whereabouts::Arrived),
+                Some(false) => Answer::Active { guesses_left: 10 },
+                None => Answer::Invalid(Objection::Malformed),
+            },
             (Purpose::Whereabouts(_) | Purpose::Move, _) => {
                 unreachable!("this fleet has no predecessor")
             }

@@ -114,6 +114,9 @@ impl Account {
         if request.only_looks() {
             return self.make(request).await;
         }
+        if let Err(outcome) = self.weigh_foreign_receipts(&request).await {
+            return outcome;
+        }
         let is_for_the_other = match request {
             // Each fleet gets its own.
             AppRequest::Delete => false,

@@ -20,6 +20,7 @@ pub enum Question {
     Whereabouts(Predecessor),
     Step(Box<Move>),
     Version,
+    Origin,
 }
 
 /// It borrows a session's courier, between that session's requests.
@@ -114,6 +115,7 @@ impl Errand {
     fn open(&self, state: &mut State, turn: &mut Turn) {
         let (purpose, work) = match self.question {
             Question::Whereabouts(from) => (Purpose::Whereabouts(from), Work::AtHome),
+            Question::Origin => (Purpose::Origin, Work::AtHome),
             Question::Step(_) => (Purpose::Move, Work::None),
             // A recall of an unused id hears it.
             Question::Version => (Purpose::RecallReset(ResetId(turn.bytes())), Work::AtHome),

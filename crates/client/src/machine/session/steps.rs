@@ -88,6 +88,7 @@ impl State {
         let call = self.fleet.recipient.seal(&open, &mut turn.random);
         let work = match open.purpose {
             Purpose::Status
+            | Purpose::Origin
             | Purpose::Whereabouts(_)
             | Purpose::CurrentExchange
             | Purpose::Recall(_)

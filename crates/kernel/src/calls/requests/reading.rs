@@ -1,5 +1,6 @@
 //! Requests that change nothing. Each answers from the home ledger, after a barrier has shown it to be current.
 
+use hushvault_protocol::moving::Whereabouts;
 use hushvault_protocol::token::{Denial, IssuerKey};
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
@@ -19,6 +20,8 @@ pub enum Read {
     /// The same, but never from a ledger that lags, and even if the allowance is spent.
     LocateCurrent,
     Status,
+    /// The same, unless the account has come from another fleet, where a phone may have left a write in doubt.
+    Origin,
     /// The status of an account that nobody has, which needs no read.
     Barrier,
     /// Likewise, what a ticket for an enrollment or a deletion must know of this log.
@@ -70,7 +73,10 @@ impl Read {
             Self::LocateCurrent => Next::Reply(scene.with_record(Decision::Located)),
             Self::LocateForReset if scene.has_waited => offer(Decision::Settled, scene),
             Self::Locate | Self::LocateForReset => offer(Decision::Located, scene),
-            Self::Status | Self::Barrier => {
+            Self::Origin if head.origin().is_some() => {
+                Answer::Whereabouts(Whereabouts::Arrived).into()
+            }
+            Self::Status | Self::Origin | Self::Barrier => {
                 head.standing().map_or_else(Next::from, |guesses_left| {
                     Answer::Active { guesses_left }.into()
                 })

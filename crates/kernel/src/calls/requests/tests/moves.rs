@@ -489,6 +489,26 @@ fn a_predecessors_lock_takes_a_free_name_or_a_copy_and_never_a_record() {
     assert_eq!(bench.head().in_force(), Ok(1));
 }
 
+/// See journal/bugs/receipt-of-a-dropped-fleet.md.
+#[test]
+fn a_name_says_that_it_has_arrived_to_a_caller_who_knows_no_predecessor() {
+    let origin = |bench: &mut Bench| match bench.serve(Operation::Read(Read::Origin)) {
+        Decision::Answer(answer) => answer,
+        _ => panic!("it is answered at once"),
+    };
+    assert!(matches!(
+        origin(&mut Bench::enrolled()),
+        Answer::Active { .. }
+    ));
+    let mut bench = Bench::empty();
+    assert!(matches!(origin(&mut bench), Answer::NoAccount));
+    bench.serve(arriving(None, FROM));
+    assert!(matches!(
+        origin(&mut bench),
+        Answer::Whereabouts(Whereabouts::Arrived)
+    ));
+}
+
 /// See journal/bugs/moved-and-locked.md.
 #[test]
 fn a_name_that_is_locked_after_it_arrived_says_so_for_good() {
