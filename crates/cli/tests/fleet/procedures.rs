@@ -526,7 +526,8 @@ fn an_upgrade_that_cannot_copy_the_program_does_not_install_the_last_one() {
     stdout_of(desk.run("hushvault make factory factory.key && ./provision a"));
     // What `fleet restart` does with its last argument.
     let restart = r#"hushvault() { for last; do :; done; HOST=a sh -c "$last"; }"#;
-    let upgrade = format!("HOSTS=a\n{restart}\n{}", step("An upgrade", "UPGRADE="));
+    let lines = blocks("docs/upgrading.md", "A rolling upgrade").concat();
+    let upgrade = format!("HOSTS=a\n{restart}\n{lines}");
 
     let uncopied = desk.run(&format!("rm hushvault-box\n{upgrade}"));
     assert!(!uncopied.status.success());
