@@ -51,6 +51,8 @@ The anchor goes when the person has seen a verdict: at `acknowledge`, at the acc
 
 A tab may acknowledge long after another has used the same anchor. So each try overwrites a mark beside it, and only the latest try's verdict removes it. No lock is taken, since a paused process would keep it. If nothing can be stored the anchor is zero, which errs towards sparing a guess.
 
+An account remembers a typo that it has heard to be wrong, and recalls it for free. No recall finds a repeat. The first version asked for the status instead, and so could call a password wrong that a rollback had made right. It now keeps that anchor in memory, and has the fleet judge the password again.
+
 ## Cost
 
 None of this was measured. An anchored try costs its box one more multiplication of `G`, with a decoding and an encoding. A head with three tags no longer fits a ticket, so its `finish` reads the disk. The phone syncs 32 bytes where it synced 649.

@@ -1,6 +1,5 @@
 // What stays the same in every `Finish` of one try or write, so that the fleet acts on it once.
 
-import type { Anchor } from "./anchor.js";
 import type { Bookmark } from "./bookmark.js";
 import { Stop } from "./outcome.js";
 import { sealFinish, type SealedCall } from "./protocol/envelope.js";
@@ -24,7 +23,8 @@ export type Try = {
 export type Sent = {
   /** The latest. It can be sent again, to learn what became of it. */
   finish: SealedCall;
-  /** The same without its anchor, for a box that knows none. It has the same ticket and proof, and so is only a copy. */
+  anchor?: Uint8Array;
+  /** The `Finish` without that anchor, for a box that knows none. It has the same ticket and proof, and so is only a copy. */
   unanchored?: SealedCall;
   ticket?: Ticket;
   proved?: Proved;
@@ -71,7 +71,12 @@ export class Attempt {
   }
 
   /** Gives what `sent` becomes if this `Finish` leaves. `earlier` has the shares of this phone's own wrong tries. */
-  seal(opened: Opened, account: string, earlier: Uint8Array[], anchor?: Anchor): Sent {
+  seal(
+    opened: Opened,
+    account: string,
+    earlier: Uint8Array[],
+    anchorOf?: () => Uint8Array | undefined,
+  ): Sent {
     const { deed, sent } = this;
     const last = "version" in opened ? opened.version : "version" in deed ? deed.version : 0;
     const counts = { copies: (sent?.copies ?? 0) + 1, first: Math.min(sent?.first ?? last, last), last };
@@ -82,11 +87,11 @@ export class Attempt {
     const aim: Aim = this.kind === "recover" && sent ? { kind: "recover_again" } : deed.aim;
     const [share, proof] = [deed.exchange.share, proved.proof];
     const tried = { account, share, proof, aim, earlier };
-    const [finish, stored] = [sealFinish(opened.ticket, { kind: "try", ...tried }), anchor?.get()];
-    if (!stored) return { ...counts, finish, proved };
-    const offset = deed.exchange.offsetFrom(stored);
+    const [finish, anchor] = [sealFinish(opened.ticket, { kind: "try", ...tried }), anchorOf?.()];
+    if (!anchor) return { ...counts, finish, proved };
+    const offset = deed.exchange.offsetFrom(anchor);
     const anchored = sealFinish(opened.ticket, { kind: "anchored_try", ...tried, offset });
-    return { ...counts, finish: anchored, unanchored: finish, ticket: opened.ticket, proved };
+    return { ...counts, finish: anchored, anchor, unanchored: finish, ticket: opened.ticket, proved };
   }
 }
 

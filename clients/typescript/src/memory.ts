@@ -13,8 +13,11 @@ const MOST_REFUNDS = 9;
 export type Intent = { whole: Spelt; current: Spelt; next: string };
 type Spelt = Record<Spelling, string>;
 
-/** It has no tally for a recall to find if it repeated an earlier try, or the predecessor judged it. */
-type Typo = { name: Uint8Array; first: number; last: number; hasNoTally: boolean };
+/**
+ * It is inherited if the predecessor judged it, on the record of which this fleet's is a copy. It has an anchor if it
+ * repeated an earlier try from that. No recall finds such a one, so its password is tried from there again.
+ */
+type Typo = { name: Uint8Array; first: number; last: number; isInherited?: true; anchor?: Uint8Array };
 
 /** Each entry is under the spelling of the record that it tried, or one text could hear the verdict on another. */
 class BySpelling<T> extends Map<string, T> {
@@ -58,7 +61,7 @@ export class Memory {
   }
 
   /** The app is being told that this try was wrong. If that is outdated, the same password is a new try. */
-  wasWrong(name: Uint8Array, isOutdated: boolean, hasNoTally: boolean): void {
+  wasWrong(name: Uint8Array, isOutdated: boolean, anchor?: Uint8Array): void {
     if (this.unrefunded.length < MOST_REFUNDS && !this.unrefunded.some((it) => equalBytes(it, name)))
       this.unrefunded.push(name);
     const { intent, attempt } = this.doubtOf({ name }) ?? {};
@@ -69,7 +72,7 @@ export class Memory {
         name,
         first: attempt.sent.first,
         last: attempt.sent.last,
-        hasNoTally,
+        anchor,
       });
   }
 }

@@ -83,7 +83,8 @@ export class Run {
     const { memory, tickets, credentials } = this.session;
     const typo = memory.typos.find(this.#intent.current);
     if (!typo) return undefined;
-    const { fate, present } = typo.hasNoTally
+    // Of an inherited one, this fleet has only the count.
+    const { fate, present } = typo.isInherited
       ? { fate: await tickets.open("status", credentials, this.call), present: await this.#present() }
       : unlessLocked(await tickets.inquire(typo.name, credentials, this.call));
     if (present > typo.first) memory.typos.forget(this.#intent.current);
@@ -220,7 +221,10 @@ export class Run {
       // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
       if (this.request.name === "change" && !sent && highest >= LAST_VERSION)
         throw new Stop(objected("too_many_changes"));
-      const anchor = opened.ticket === session.ticketOfAnOldFleet ? undefined : session.anchor;
+      const anchor = () =>
+        opened.ticket === session.ticketOfAnOldFleet
+          ? undefined
+          : (session.memory.typos.find(this.#intent.current)?.anchor ?? session.anchor.get());
       next = attempt.seal(opened, session.owner.account, session.memory.unrefunded, anchor);
     } catch (stop) {
       session.tickets.drop();
@@ -249,7 +253,7 @@ export class Run {
       case "wrong":
         return isTry ? session.wasWrong(name!, answer.guessesLeft, false) : undefined;
       case "repeated":
-        return isTry ? session.wasWrong(name!, answer.guessesLeft, false, true) : undefined;
+        return isTry ? session.wasWrong(name!, answer.guessesLeft, false, sent.anchor) : undefined;
       case "changed":
         return name && kind !== "recover" ? session.changed(kind) : undefined;
       case "enrolled":

@@ -144,7 +144,13 @@ export class Session {
     const [{ typos }, typo] = [this.memory, old.memory.typos.get(passwordIn(old).folded)];
     old.memory.typos.forget(passwordIn(old));
     if (typo?.first === from && !typos.find(passwordIn(this)))
-      typos.set(passwordIn(this).folded, { ...typo, first: to, last: to, hasNoTally: true });
+      typos.set(passwordIn(this).folded, {
+        ...typo,
+        first: to,
+        last: to,
+        isInherited: true,
+        anchor: undefined,
+      });
   }
 
   /** A write may never leave, whatever the reason, and `resume` must not then give it an earlier one's result. */
@@ -210,8 +216,8 @@ export class Session {
     throw new Stop(obstacle);
   }
 
-  wasWrong(name: Uint8Array, guessesLeft: number, isOutdated: boolean, hasNoTally = false): Wrong {
-    this.memory.wasWrong(name, isOutdated, hasNoTally);
+  wasWrong(name: Uint8Array, guessesLeft: number, isOutdated: boolean, anchor?: Uint8Array): Wrong {
+    this.memory.wasWrong(name, isOutdated, anchor);
     this.receipts.strike(name);
     return { result: "wrong", guessesLeft, ...(isOutdated && { isOutdated }) };
   }

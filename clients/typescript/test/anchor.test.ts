@@ -5,7 +5,7 @@ import { mkdtempSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { folder } from "../src/platform/node-folder.js";
-import { OLD, Phone, TYPO, isFinish, newStorage, type Request } from "./troubled-phone.js";
+import { KEY, NEW, OLD, Phone, TYPO, isFinish, newStorage, type Request } from "./troubled-phone.js";
 
 const recover =
   (password: string): Request =>
@@ -30,6 +30,17 @@ test("a tab that was open before another's typo got no answer pays nothing for i
   await phone.doubt(recover(TYPO), "lose", isFinish);
   phone.account = earlier;
   for (let again = 0; again < 3; again++) assert.equal(await phone.ask(recover(TYPO)), "wrong 9");
+});
+
+test("a repeat is not called wrong once a rollback has given its version that password", async () => {
+  const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(recover(NEW), "lose", isFinish);
+  phone.restart({ keepReceiptsIn });
+  assert.equal(await phone.ask(recover(NEW)), "wrong 9");
+  phone.vault.store(NEW, KEY);
+  [phone.vault.version, phone.vault.era] = [1, 1];
+  assert.equal(await phone.ask(recover(NEW)), "key 9");
 });
 
 test("a verdict that one tab acknowledges late does not make another's later typo cost again", async () => {

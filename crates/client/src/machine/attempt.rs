@@ -20,7 +20,8 @@ pub struct Attempt {
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
     pub last_finish: Option<SealedCall>,
-    /// The same without its anchor, for a box that knows none. It has the same ticket and proof, and so is only a copy.
+    pub anchor: Option<[u8; 32]>,
+    /// Its last `Finish` without that anchor, for a box that knows none. It has the same ticket and proof, and so is only a copy.
     pub unanchored: Option<SealedCall>,
     /// The lowest version that it may have replaced, or been counted on.
     pub first: Version,
@@ -56,6 +57,7 @@ impl Attempt {
             deed,
             unsettled: 0,
             last_finish: None,
+            anchor: None,
             unanchored: None,
             first: Version::MAX,
             last: 0,

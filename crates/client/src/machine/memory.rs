@@ -39,8 +39,10 @@ pub struct Typo {
     pub share: Share,
     pub first: Version,
     pub last: Version,
-    /// No recall finds it: it repeated an earlier try, or the predecessor judged it.
-    pub has_no_tally: bool,
+    /// The predecessor judged it, on the record of which this fleet's is a copy.
+    pub is_inherited: bool,
+    /// It repeated an earlier try from this anchor. No recall finds it, so its password is tried from there again.
+    pub anchor: Option<[u8; 32]>,
     spelling: Spelling,
 }
 
@@ -180,7 +182,8 @@ impl Memory {
                     share,
                     first,
                     last,
-                    has_no_tally: false,
+                    is_inherited: false,
+                    anchor: None,
                     spelling,
                 },
             );
@@ -207,13 +210,15 @@ impl Memory {
     #[cfg(feature = "driver")]
     pub fn inherit(&mut self, intent: Intent, mut typo: Typo, (from, to): (Version, Version)) {
         if typo.first == from && typo.spelling == Spelling::Folded && self.typo(&intent).is_none() {
-            (typo.first, typo.last, typo.has_no_tally) = (to, to, true);
+            (typo.first, typo.last, typo.is_inherited) = (to, to, true);
+            typo.anchor = None;
             self.typos.push((intent, typo));
         }
     }
 
-    pub fn was_a_repeat(&mut self, share: Share) {
-        (self.typos.iter_mut()).for_each(|(_, it)| it.has_no_tally |= it.share == share);
+    pub fn was_a_repeat(&mut self, share: Share, anchor: Option<[u8; 32]>) {
+        let own = self.typos.iter_mut().filter(|(_, it)| it.share == share);
+        own.for_each(|(_, it)| it.anchor = anchor);
     }
 
     pub fn forget_typo(&mut self, share: Share) {

@@ -7,7 +7,7 @@ use hushvault_client::{Outcome, Stretching};
 use hushvault_protocol::wire::Aim;
 
 use crate::hostile::{at_finish, deliver_everything};
-use crate::vault::PASSWORD;
+use crate::vault::{KEY, PASSWORD, record};
 use crate::world::*;
 
 #[derive(Clone, Default)]
@@ -104,6 +104,16 @@ fn a_typo_that_was_heard_to_be_a_repeat_stays_known_under_the_next_anchor() {
         ));
         world.session.acknowledge();
     }
+}
+
+#[test]
+fn a_repeat_is_not_called_wrong_once_a_rollback_has_given_its_version_that_password() {
+    let (mut world, _) = restarted_after("another-tree-52");
+    deliver_everything(&mut world);
+    assert_eq!(world.recover("another-tree-52").name(), "wrong");
+    world.vault.record = Some(record("another-tree-52", Stretching::CHEAP, KEY));
+    world.vault.era += 1;
+    assert_eq!(world.recover("another-tree-52").name(), "key");
 }
 
 #[test]

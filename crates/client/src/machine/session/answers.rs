@@ -237,6 +237,7 @@ impl State {
     ) -> Option<Ending> {
         let running = self.running.as_mut()?;
         let write = running.attempt.as_ref()?.write();
+        let anchor = running.attempt.as_ref()?.anchor;
         let Attempt {
             deed, unsettled, ..
         } = running.attempt.as_mut()?;
@@ -280,7 +281,7 @@ impl State {
             (Deed::Try { typed, .. }, Answer::Repeated { guesses_left }) => {
                 let share = typed.share();
                 let ending = self.was_wrong(guesses_left, false);
-                self.memory.was_a_repeat(share);
+                self.memory.was_a_repeat(share, anchor);
                 ending
             }
             (_, Answer::Changed) if let Some(write) = write => self.wrote(success(write)),

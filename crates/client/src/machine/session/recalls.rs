@@ -27,7 +27,7 @@ impl State {
             }
             Step::Recalling(Subject::Bookmark) => Some(self.memory.bookmark()?.sent.write.recall()),
             // This fleet has only its count.
-            Step::Recalling(Subject::Typo(typo)) if typo.has_no_tally => Some(Purpose::Status),
+            Step::Recalling(Subject::Typo(typo)) if typo.is_inherited => Some(Purpose::Status),
             Step::Recalling(Subject::Typo(typo)) => Some(Purpose::Recall(typo.share)),
             Step::Dating(.., unused) => Some(Purpose::RecallReset(unused)),
             Step::Tracing(_, write) => Some(write.recall()),

@@ -207,7 +207,10 @@ impl State {
         let mut sealed = held.ticket.seal(&finish, turn.bytes());
         let unanchored = match (finish, &attempt.deed, &mut self.anchor) {
             (Finish::Try(it), Deed::Try { typed, .. }, Some(anchor)) if !held.takes_no_anchor => {
-                let anchored = Finish::AnchoredTry(it, typed.offset_from(&anchor.get()));
+                let typo = self.memory.typo(&running.operation.intent);
+                let anchor = (typo.and_then(|it| it.anchor)).unwrap_or_else(|| anchor.get());
+                let anchored = Finish::AnchoredTry(it, typed.offset_from(&anchor));
+                attempt.anchor = Some(anchor);
                 Some(std::mem::replace(
                     &mut sealed,
                     held.ticket.seal(&anchored, turn.bytes()),
