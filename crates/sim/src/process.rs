@@ -94,7 +94,7 @@ pub enum Input {
     /// A hostile host has held these three back.
     Effect(Box<Effect>),
     Done(Box<policy::Event>),
-    Step(usize, Step),
+    Step(usize, Box<Step>),
 }
 
 impl Process {
@@ -253,7 +253,7 @@ impl World {
             Input::Read(delivery, reading) => self.read(address, delivery, reading)?,
             Input::Effect(effect) => self.carry_out(address, *effect)?,
             Input::Done(done) => self.take_result(index, *done),
-            Input::Step(delivery, step) => self.take_step(address, delivery, step)?,
+            Input::Step(delivery, step) => self.take_step(address, delivery, *step)?,
             Input::Amendment(signed) => {
                 let outcome = self.drive(index, |it| it.vault.amend(*signed));
                 self.trace(format_args!("box {index} takes an amendment: {outcome:?}"));
@@ -487,7 +487,7 @@ impl World {
     fn take_step(&mut self, address: Address, delivery: usize, step: Step) -> Checked {
         match step {
             Step::Request(..) if self.lies(address.machine, Lie::DelayCall) => {
-                self.hold(address, Input::Step(delivery, step))
+                self.hold(address, Input::Step(delivery, step.into()))
             }
             Step::End(ending) => {
                 self.watch_reply(address.machine, delivery, &ending)?;
