@@ -124,6 +124,7 @@ export class Tickets {
   async open(purpose: Purpose, credentials: Credentials, call: Call, share?: Uint8Array): Promise<Answer> {
     for (let lags = 0; ; lags++) {
       const open = { account: this.account, token: credentials.token, purpose, share };
+      const highest = this.#highestVersion;
       const sealed = await call.race(
         this.platform.sealOpen?.(this.fleet, open) ?? sealOpen(this.fleet, open),
       );
@@ -132,6 +133,16 @@ export class Tickets {
       if (answer.kind === "allowance_spent") throw new Stop(answer.kind);
       if (answer.kind === "denied") throw new Stop(denied(answer.denial));
       if (answer.kind === "invalid") throw new Stop(objected(answer.objection));
+      if (
+        answer.kind === "exchange" &&
+        ANSWERS_TO[purpose].includes("exchange") &&
+        answer.version < highest
+      ) {
+        // A box may lag, but not with a current exchange. That is older only after a rollback.
+        if (purpose === "current_exchange" && highest === this.#highestVersion)
+          this.#highestVersion = answer.version;
+        purpose = "current_exchange";
+      }
       if (ANSWERS_TO[purpose].includes(answer.kind) && this.#isCurrent(answer)) return answer;
       call.met("no_answer");
       await this.waitOutLag(lags, call);

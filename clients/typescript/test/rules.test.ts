@@ -142,8 +142,15 @@ test("a try answers four shares at most, all with one x", async () => {
 });
 
 test("a box that lags gets no proof", async () => {
-  const { fleet, result } = await recover(box([exchange(2), exchange(1)], again, wrong));
+  const lagging = box([exchange(2), exchange(1)], again, wrong);
+  const isCurrent = (heard: Heard) => heard.kind === "open" && purposeIn(heard) === 3;
+  const { fleet, result } = await recover((heard) => (isCurrent(heard) ? HINT.working : lagging(heard)));
   assert.deepEqual([result, fleet.finishes.length], ["unknown no_answer", 1]);
+});
+
+test("a current exchange for an older record shows a rollback, and gets its proof", async () => {
+  const { fleet, result } = await recover(box([exchange(2), exchange(1)], again, wrong));
+  assert.deepEqual([result, fleet.finishes.length, shares(fleet)], ["wrong", 2, 1]);
 });
 
 test("a key from an older version is never written back", () => {

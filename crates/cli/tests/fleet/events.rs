@@ -275,3 +275,17 @@ async fn a_cursor_from_a_history_that_was_undone_hears_of_a_gap_and_goes_on() {
     let rest = lines(&rig, &["--after", &cursor(&first)]);
     assert_eq!((told(&rest), rest.len()), (vec!["enrolled 10".into()], 2));
 }
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn so_does_one_from_another_opening_of_the_same_era() {
+    let rig = Rig::five().await;
+    let before = crate::rollbacks::Machines::copy(&rig).await;
+    rig.people().enroll(0..1);
+    let undone = lines(&rig, &["--after", "start"]);
+    before.put_back(&rig).await;
+    rig.people().enroll(1..20);
+    let cursor = undone.last().unwrap()["cursor"].as_str().unwrap();
+    let first = lines(&rig, &["--after", cursor]);
+    assert_eq!(first[0]["gap"], true, "{first:?}");
+}

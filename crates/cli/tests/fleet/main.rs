@@ -29,6 +29,7 @@ mod prober;
 mod procedures;
 mod released;
 mod rig;
+mod rollbacks;
 mod running_box;
 mod scopes;
 mod small;

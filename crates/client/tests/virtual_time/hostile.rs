@@ -442,7 +442,7 @@ fn a_share_for_an_older_record_than_one_already_seen_gets_no_proof() {
     world.vault.era += 1;
     let mut lagging = Vault::enrolled(9);
     world.conduct = Box::new(move |vault, call| {
-        let lags = !is_finish(call) && lagging.opens < 6;
+        let lags = vault.purpose_of(call) == Some(Purpose::Exchange);
         vec![if lags {
             lagging.serve(call)
         } else {
@@ -466,6 +466,24 @@ fn a_change_of_password_never_puts_an_outdated_key_over_a_newer_record() {
     assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
     deliver_everything(&mut world);
     assert_eq!(key_of(world.recover("quince-hedge-7")), [6; 32]);
+}
+
+/// See journal/bugs/change-outlives-a-rollback.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_it_if_a_rollback_gives_that_record_the_same_version() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, earlier| {
+        let reply = vault.serve(call).1;
+        if earlier == 0 {
+            (vault.era, vault.version) = (vault.era + 1, vault.version - 1);
+            vault.write(Some(record(PASSWORD, Stretching::CHEAP, [6; 32])));
+        }
+        Some(reply)
+    });
+    assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
+    let key = key_of(world.recover("quince-hedge-7"));
+    assert_eq!(key, [6; 32], "known issue: the undone key is back");
 }
 
 #[test]

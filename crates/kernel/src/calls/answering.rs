@@ -49,7 +49,6 @@ pub(super) enum Waiting {
     Whereabouts(AccountId),
 }
 
-#[allow(clippy::large_enum_variant, reason = "it lives only for one batch")]
 enum Answered {
     Step(Step),
     /// It is to open an exchange. Those of a batch share their curve operations.
@@ -65,7 +64,7 @@ impl Line {
     ) -> Step {
         let again = (stored.account, operation.clone());
         let (mut request, receipt) = Request::new(stored, operation);
-        request.opening = Some(self.opening);
+        request.opening = Some(self.opening.into());
         (request.grant, request.funds) = (self.grant, self.funds);
         (request.goes_first, request.has_waited) = (self.goes_first, self.has_waited);
         let asked = Asked {

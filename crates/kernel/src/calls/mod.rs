@@ -71,10 +71,6 @@ impl From<Hint> for Ending {
 }
 
 /// What to do next for a call. Each step takes the call along, so none can be taken twice.
-#[allow(
-    clippy::large_enum_variant,
-    reason = "nearly every call makes a request"
-)]
 pub enum Step {
     End(Ending),
     /// Give this to the vault, and its answer to [`Requesting::answered`].

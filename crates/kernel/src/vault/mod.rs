@@ -188,7 +188,8 @@ impl<H: Host> Vault<H> {
                 // An earlier request's attempt may still commit, and its match must not pass to this one.
                 assert!(id > self.last_request, "a request's id is never reused");
                 self.last_request = id;
-                if self.takes_requests() && request.opening.is_none_or(|it| it == self.opening()) {
+                if self.takes_requests() && request.opening.iter().all(|it| **it == self.opening())
+                {
                     (self.requests).request(&mut self.cx, &mut self.logs, id, request)
                 } else {
                     request.end(&mut self.cx, id, Decision::Hint(Hint::NoMajority))

@@ -1,44 +1,11 @@
 //! One fleet's machines are put back, with their stand-ins, in the middle of a move.
 
-use hushvault_lab::local::{Image, LocalBox};
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::moving::{Destination, Move, RecordName, Whereabouts};
 
 use super::forgeries::{park_by_version, take};
 use super::*;
-use crate::chips::Copied;
-
-struct Machines(Vec<(Image, Copied)>);
-
-impl Machines {
-    /// A rollback to this undoes a reopening, so the era is used again.
-    async fn copy(rig: &Rig) -> Self {
-        stop(rig).await;
-        let copy = |it: &LocalBox| (it.image().unwrap(), Copied::chip(rig.folder(), it.number));
-        let machines = Self(rig.boxes().iter().map(copy).collect());
-        reopen(rig).await;
-        machines
-    }
-
-    async fn put_back(&self, rig: &Rig) {
-        stop(rig).await;
-        for (one, (disk, chip)) in rig.boxes().iter().zip(&self.0) {
-            one.restore(disk).unwrap();
-            chip.put(rig.folder(), one.number);
-        }
-        reopen(rig).await;
-    }
-}
-
-async fn stop(rig: &Rig) {
-    futures_util::future::join_all(rig.boxes().iter().map(|it| it.stop())).await;
-}
-
-async fn reopen(rig: &Rig) {
-    rig.boxes().iter().for_each(|it| it.restart().unwrap());
-    rig.reopen().await.unwrap();
-    rig.all_seated().await;
-}
+use crate::rollbacks::Machines;
 
 /// See journal/bugs/successor-is-rolled-back.md. It is a limit of stand-ins.
 #[tokio::test]

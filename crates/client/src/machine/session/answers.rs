@@ -63,6 +63,15 @@ impl State {
                 }
             }
             (Asked::Recall, answer) => self.recalled(answer, turn),
+            // A box may lag, but not with a current exchange. That is older only after a rollback.
+            (Asked::Open { purpose, early }, answer @ Answer::Exchange { version, .. })
+                if version < self.highest_version =>
+            {
+                if std::mem::replace(&mut self.running.as_mut()?.retries.needs_current, true) {
+                    self.highest_version = version;
+                }
+                self.opened(purpose, early, answer, turn)
+            }
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
             (Asked::Finish { .. }, answer @ (Answer::Exchange { .. } | Answer::SameKey { .. })) => {
                 self.next_ticket(answer, turn)

@@ -104,7 +104,7 @@ pub struct Retries {
     /// How often a ticket has proved useless, and when to open again after the last.
     pub agains: u32,
     pub reopen_at: Option<Duration>,
-    /// Its tickets must be for the current record: one has shown another pepper, or a reset has found the allowance spent.
+    /// Its tickets must be for the current record: one has shown another pepper or an older version, or a reset has found the allowance spent.
     pub needs_current: bool,
     /// Its first ticket is from before it began, and so may be for a record that had long been replaced.
     pub had_a_ticket: bool,
