@@ -37,7 +37,8 @@ pub async fn run(program: &Path) -> Result<()> {
 }
 
 async fn found(program: &Path, dir: &Path) -> Result<LocalFleet> {
-    let boxes_per_site = (machine::cores() / 2).clamp(1, 9);
+    // An odd number. Even idle, 45 boxes keep more than a fast core busy.
+    let boxes_per_site = (machine::cores() | 1).min(9);
     println!(
         "Hushvault keeps a backup key behind a short password, and allows {GUESSES} wrong guesses, ever."
     );
