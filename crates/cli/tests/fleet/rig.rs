@@ -332,7 +332,12 @@ pub fn with(mut request: Value, field: &str, value: impl Into<Value>) -> Value {
 }
 
 pub fn hushvault<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
+    thread_local! {
+        /// Each test has a thread. In the user's own folder, it would meet other tests' receipts for the same names.
+        static STATE: TempDir = TempDir::new().unwrap();
+    }
     let mut command = Command::new(PROGRAM);
+    STATE.with(|state| command.env("XDG_STATE_HOME", state.path()));
     command.args(arguments);
     command
 }
