@@ -147,7 +147,9 @@ impl<'a> Desk<'a> {
     fn run(&self, script: &str) -> Output {
         let script = format!("PATH=$PWD/stubs:$PATH\n{script}");
         run(
-            Command::new("sh").args(["-c", &script]).current_dir(self.0),
+            with_own_state("sh")
+                .args(["-c", &script])
+                .current_dir(self.0),
             "",
         )
     }

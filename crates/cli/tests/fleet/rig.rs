@@ -331,13 +331,18 @@ pub fn with(mut request: Value, field: &str, value: impl Into<Value>) -> Value {
     request
 }
 
-pub fn hushvault<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
+/// A command with the test's own state folder. In the user's, it would meet other tests' receipts for the same names.
+pub fn with_own_state(program: &str) -> Command {
     thread_local! {
-        /// Each test has a thread. In the user's own folder, it would meet other tests' receipts for the same names.
         static STATE: TempDir = TempDir::new().unwrap();
     }
-    let mut command = Command::new(PROGRAM);
+    let mut command = Command::new(program);
     STATE.with(|state| command.env("XDG_STATE_HOME", state.path()));
+    command
+}
+
+pub fn hushvault<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
+    let mut command = with_own_state(PROGRAM);
     command.args(arguments);
     command
 }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, ExitStatus};
 
 use hushvault_kernel::governance::Charter;
 use hushvault_protocol::fleet::Stretching;
@@ -35,7 +35,7 @@ impl Screen {
         // Their echo shows that they have arrived.
         terminal.write_all(keys.as_bytes()).unwrap();
         terminal.read_exact(&mut vec![0; keys.len()]).unwrap();
-        let program = Command::new("setsid")
+        let program = with_own_state("setsid")
             .args(["--ctty", PROGRAM])
             .args(command.split(' '))
             .args(["--account", account(0).as_str()])
