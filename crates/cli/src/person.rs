@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hushvault_client::{
     Account, AccountId, BackupKey, BadAccount, Client, Field, FleetFile, Obstacle, Options,
-    Outcome, Password,
+    Outcome, Password, spare_key,
 };
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
@@ -79,6 +79,9 @@ pub struct Args {
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
+    /// Print a key as a recovery code, which is easier to write down. `--key-file` takes that too.
+    #[arg(long)]
+    recovery_code: bool,
     /// The site nearest to you. Without this, it is found.
     // It spares that search, a gain that was not measured. It is off because the tool cannot know where you are. Give
     // it if you do. See journal/client-timers.md.
@@ -99,7 +102,7 @@ pub struct Args {
 pub struct EnrollArgs {
     #[command(flatten)]
     person: Args,
-    /// The backup key, as 64 hex digits or 32 bytes. Without this, a new key is made and printed.
+    /// The backup key, as 64 hex digits, 32 bytes or a recovery code. Without this, a new key is made and printed.
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
 }
@@ -131,7 +134,7 @@ struct Ended {
 pub struct ResetArgs {
     #[command(flatten)]
     person: Args,
-    /// The backup key that the account holds, as 64 hex digits or 32 bytes.
+    /// The backup key that the account holds, as 64 hex digits, 32 bytes or a recovery code.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
     #[arg(long, value_name = "RECEIPT", help = AFTER)]
@@ -462,12 +465,16 @@ impl Args {
             },
             mut out,
         ) = (&ended, std::io::stdout());
+        let code = key.filter(|_| self.recovery_code).map(spare_key::code_for);
         let key = key.map(|key| Zeroizing::new(hex::encode(key.expose())));
         let should_move = ended.account.as_ref().is_some_and(Account::should_move);
         if self.json {
             let mut json = outcome.to_json();
             if let Some(key) = &key {
                 json["key"] = key.as_str().into();
+            }
+            if let Some(code) = &code {
+                json["recovery_code"] = code.as_str().into();
             }
             if let Some(receipt) = receipt {
                 json["receipt"] = receipt.as_str().into();
@@ -481,7 +488,7 @@ impl Args {
             writeln!(out, "{json}")?;
         } else {
             eprintln!("{ended}");
-            if let Some(key) = &key {
+            if let Some(key) = code.or(key) {
                 writeln!(out, "{}", key.as_str())?;
             }
         }
@@ -556,8 +563,12 @@ impl fmt::Display for Ended {
 fn read_key(path: &Path) -> Result<BackupKey> {
     let bytes = std::fs::read(path)
         .with_context(|| format!("cannot read the key file {}", path.display()))?;
-    parse_key(&Zeroizing::new(bytes))
-        .with_context(|| format!("{} must hold 64 hex digits or 32 bytes", path.display()))
+    parse_key(&Zeroizing::new(bytes)).with_context(|| {
+        format!(
+            "{} must hold a recovery code, 64 hex digits or 32 bytes",
+            path.display()
+        )
+    })
 }
 
 fn parse_key(bytes: &[u8]) -> Result<BackupKey> {
@@ -568,6 +579,9 @@ fn parse_key(bytes: &[u8]) -> Result<BackupKey> {
                 .with_context(|| format!("it has {} digits", word.len()))?
         }
         (_, Ok(raw)) => raw,
+        (Ok(code), _) if code.starts_with(['H', 'h']) => {
+            return spare_key::key_in_code(code).context("as a recovery code, it has a typo");
+        }
         (Err(error @ NotUtf8::Utf16), _) => anyhow::bail!(error),
         _ => anyhow::bail!("it has {} bytes, and not all are hex digits", bytes.len()),
     };
@@ -577,6 +591,15 @@ fn parse_key(bytes: &[u8]) -> Result<BackupKey> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_file_may_hold_a_recovery_code() {
+        let code = spare_key::code_for(&BackupKey::new([0xf0; 32]));
+        let saved = format!("\u{feff}{}\r\n", code.to_lowercase().replace('-', "\r\n"));
+        assert_eq!(parse_key(saved.as_bytes()).unwrap().expose(), &[0xf0; 32]);
+        let error = parse_key(&code.as_bytes()[..70]).unwrap_err();
+        assert!(error.to_string().contains("typo"));
+    }
 
     #[test]
     fn a_key_file_holds_a_whole_key_in_hex_or_raw() {
