@@ -1,4 +1,5 @@
-//! The versions of formats and links. The runbook has the table of them, and the rules for changing one.
+//! The versions of formats and links. `docs/upgrading.md` has the table of them, and `CONTRIBUTING.md` the rules
+//! for changing one.
 
 use std::fmt;
 
