@@ -219,6 +219,14 @@ pub fn move_to_successor(person: &Args) -> Result<ExitCode> {
         Ok(account.move_to_successor(password).await)
     })?;
     if let Outcome::Unknown {
+        reason: Obstacle::NotYet,
+    } = ended.outcome
+    {
+        eprintln!(
+            "The new fleet keeps a copy for 25 minutes before the key may leave the old one. Run this again then."
+        );
+    }
+    if let Outcome::Unknown {
         reason: Obstacle::AllowanceSpent,
     } = ended.outcome
     {
