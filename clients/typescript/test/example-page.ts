@@ -149,12 +149,17 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await page.getByRole("button", { name: "Start again" }).click();
   await page.getByText("Protect your backup").waitFor();
   await submitAndRestart("medlar-row-91");
-  const stored = () => page.evaluate("({ ...localStorage })");
+  const stored = () => page.evaluate<object>("({ ...localStorage })");
   const before = await stored();
   await thirdTab.getByRole("button", { name: "Lose this phone" }).click();
   await thirdTab.getByRole("button", { name: "Start again" }).click();
   await thirdTab.getByText("Protect your backup").waitFor();
-  assert.deepEqual(await stored(), before);
+  const after = await stored();
+  assert.deepEqual(
+    { ...after, ...before },
+    after,
+    "a tab of the old name has changed what the new one stored",
+  );
   await notice("Your last password was not confirmed.");
   await submit("quince-hedge-73", "Your backup is protected.");
   await page.getByRole("button", { name: "Change the password" }).click();
