@@ -67,6 +67,10 @@ pub struct Progress {
     /// For an enrollment or a deletion.
     ticket: Option<Box<Ticket>>,
     reopenings: u8,
+    /// If it is retyped, each `Finish` of the first tab with that of the second.
+    tabs: Vec<[usize; 2]>,
+    /// Which of those tabs have heard `locked`.
+    are_locked: [bool; 2],
 }
 
 impl World {
@@ -221,6 +225,10 @@ impl World {
             Some(anchor) => Finish::AnchoredTry(typed, prover.offset_from(&anchor)),
             None => Finish::Try(typed),
         };
+        if is_retyped {
+            let next = self.clients.envelopes.len();
+            (self.clients.calls[index].progress.tabs).push([next - 1, next]);
+        }
         self.finish(index, &opened.ticket, &finish, Some(guess));
         Ok(())
     }
@@ -367,6 +375,11 @@ impl World {
             ref mut progress,
             ..
         } = self.clients.calls[index];
+        let tab = (progress.tabs.iter()).find_map(|pair| {
+            let at = pair.iter().position(|it| *it == envelope)?;
+            Some((at, pair[1 - at]))
+        });
+        let other_tab = tab.map(|(_, other)| other);
         match answer {
             Answer::Exchange {
                 ticket,
@@ -452,18 +465,17 @@ impl World {
                 self.conclude(index, Got::Enrolled, Some(guesses_left), None)
             }
             Answer::Exists => self.conclude(index, Got::Exists, None, None),
+            // The other tab's try may have been the tenth.
+            Answer::Locked
+                if let Some((at, other)) = tab
+                    && !progress.are_locked[1 - at] =>
+            {
+                progress.are_locked[at] = true;
+                self.post(other);
+            }
             Answer::Locked => self.conclude(index, Got::Locked, None, None),
             // The other tab's try is the one that is counted, and hears the count that it left.
-            Answer::Repeated { .. } => {
-                let is_its_twin = |at: &usize| {
-                    let other = self.clients.envelopes.get(*at);
-                    other.is_some_and(|it| it.call == index && it.guess.is_some())
-                };
-                let beside = [envelope - 1, envelope + 1].into_iter();
-                for twin in Vec::from_iter(beside.filter(is_its_twin)) {
-                    self.post(twin);
-                }
-            }
+            Answer::Repeated { .. } => other_tab.into_iter().for_each(|it| self.post(it)),
             Answer::Retyped { .. } => {
                 unreachable!("this phone keeps no memos")
             }
