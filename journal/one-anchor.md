@@ -15,7 +15,7 @@
 | The tag as the try's only id | It would change no head. But no recall could find a try, and a retry at the next version would be a second guess. |
 | Tags matched only against the tallies that the proposer has seen | This was the first plan. Two lanes that judge one typo at once both count it, and that is just what tries do that have queued through an outage. The model's `HomeIgnoresTags` shows it in 6 steps. |
 | The same, and a copy relabels the later hold with the counted id | On paper it buys a guess: a copy that is late moves a shut lane back to an earlier tally. |
-| **A hold's tally is the first with its id or its tag** | Chosen. It costs three commands and one stored change that carry tags. |
+| **A hold's tally is the first with its id or its tag** | Chosen. It costs three commands, one stored change and a list of tombstones that carry tags. |
 | The offset as a link with an empty memo | Boxes of 0.3.0 would take it with no second round trip. But it hides a new field in an old one. |
 
 ## The model
@@ -29,7 +29,7 @@
 | 2 | 4 | 2 | 128,914 |
 | 3 | 3 | 1 | 189,995 |
 
-Five broken rules each fail. A pardon that names only the id buys a guess, in 9 steps. We guessed that an attempt which leaves out the tallied tags would too, and it did not with two lanes and three guesses. Those tags are what gives a repeat its answer. The model has no forgetting, changes or horizons. In the simulator, three phones in four send anchors, and half of their typos come from two tabs at once.
+Five broken rules each fail. A pardon that names only the id buys a guess, in 9 steps. We guessed that an attempt which leaves out the tallied tags would too, and it did not with two lanes and three guesses. Those tags are what gives a repeat its answer. The model has no forgetting, changes or horizons. In the simulator, three phones in four send anchors, and half of their typos come from two tabs at once. Its first version ended such a call at either tab's `locked`, though the other had made the tenth guess, and 2 of 200 seeds then seemed to lock after nine.
 
 ## Room in a head
 
@@ -63,5 +63,5 @@ None of this was measured. An anchored try costs its box one more multiplication
 - An app that keeps receipts itself has no anchor.
 - If not even an empty file can be made, or a browser's storage is full, the anchor is zero only until there is room. A typo then costs once more. While it lasts, one wrong password never locks the account.
 - A move makes another record, so a typo costs again there.
-- A lane's tombstones keep no tags. After a rollback of home alone, a typo that two lanes held at once may be counted twice, and a tally that is made again has no tag.
+- A lane's tombstones keep their tags, but not while their account cannot be read after a rollback of home alone. A typo that two lanes held at once may then be counted twice.
 - A typo that got no answer is not refunded to the fleet's allowance, since the phone no longer has its share.

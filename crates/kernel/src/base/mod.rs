@@ -32,3 +32,12 @@ pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_slice(value, &mut bytes).expect("the buffer was made to fit");
     bytes
 }
+
+/// For a last field that an earlier format lacks. A ticket's padding reads the same: a default is one byte of zero.
+pub(crate) fn if_there<'a, D, T>(from: D) -> Result<T, D::Error>
+where
+    D: serde::Deserializer<'a>,
+    T: serde::Deserialize<'a> + Default,
+{
+    Ok(T::deserialize(from).unwrap_or_default())
+}

@@ -10,12 +10,12 @@ use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::{Bearer, Fingerprint, IssuerName};
 use hushvault_protocol::wire::{Aim, Finish, Try};
 use hushvault_protocol::{EnrollmentId, Version};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Circumstances;
-use crate::base::encode;
 use crate::base::tuning::TICKET_LIFETIME;
+use crate::base::{encode, if_there};
 use crate::calls::requests::Grant;
 use crate::governance::keys::{AccountHash, Keys};
 use crate::governance::order::OrderId;
@@ -62,11 +62,6 @@ pub(crate) struct Ticket {
     /// One of format 6 ends before this.
     #[serde(deserialize_with = "if_there")]
     ballot: Option<[u8; 5]>,
-}
-
-/// What is not there reads as the padding does: a default is one byte of zero.
-fn if_there<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// What makes a ticket's key a new one.

@@ -9,18 +9,19 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Forget, Relocked};
 use super::stamps::{Stamp, Stamps};
+use super::tallies::Guess;
 use super::versions::DELETED;
 use super::{Committed, Ledger, Unfinished};
-use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_KEPT_ROWS;
+use crate::base::{encode, if_there};
 use crate::governance::formats::AFTER_0_2_0;
 use crate::governance::keys::{AccountHash, TryId};
 use crate::store::Stored;
 use crate::store::segments::{Key, Record, Row};
 
-/// So many accounts fit in a row, beside the longest floors. So do so many wrong tries.
-const IN_A_LIST: (usize, usize) = (14, 8);
+/// So many accounts fit in a row, beside the longest floors. So do so many wrong tries, and so many with tags.
+const IN_A_LIST: (usize, usize, usize) = (14, 8, 6);
 
 /// A wrong try of that account, or else its lock.
 pub(crate) type Tombstone = (AccountHash, Option<TryId>);
@@ -31,6 +32,9 @@ pub(crate) struct Tombstones {
     pub floors: Stamps,
     pub locked: Vec<AccountHash>,
     pub wrong: Vec<(AccountHash, TryId)>,
+    /// A list with no tag ends before this, as all do before format 7.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "if_there")]
+    pub tagged: Vec<(AccountHash, Guess)>,
 }
 
 impl Ledger {
@@ -47,29 +51,35 @@ impl Ledger {
         let dropped = (self.lanes.rows()).filter(|it| {
             it.changed <= forget.through && it.account.home() != self.log() && !is_kept(it.account)
         });
-        let (mut locked, mut wrong) = (Vec::new(), Vec::new());
+        let (mut locked, mut wrong, mut tagged) = (Vec::new(), Vec::new(), Vec::new());
         for row in dropped {
             match row.fence >= DELETED {
                 true => locked.push(row.account),
+                false if row.tag.is_some() => {
+                    tagged.extend(row.guess().map(|it| (row.account, it)))
+                }
                 false => wrong.extend(row.held.map(|id| (row.account, id))),
             }
         }
         // Every box must write the same rows.
         locked.sort_unstable();
         wrong.sort_unstable_by_key(|(account, _)| *account);
+        tagged.sort_unstable_by_key(|(account, _)| *account);
         let locked = locked
             .chunks(IN_A_LIST.0)
-            .map(|it| (it.to_vec(), Vec::new()));
+            .map(|it| (it.to_vec(), Vec::new(), Vec::new()));
         let wrong = wrong
             .chunks(IN_A_LIST.1)
-            .map(|it| (Vec::new(), it.to_vec()));
-        for (locked, wrong) in locked.chain(wrong) {
+            .map(|it| (Vec::new(), it.to_vec(), Vec::new()));
+        let tagged = (tagged.chunks(IN_A_LIST.2)).map(|it| (Vec::new(), Vec::new(), it.to_vec()));
+        for (locked, wrong, tagged) in locked.chain(wrong).chain(tagged) {
             let forgotten = self.standing.forgotten;
             let (key, floors) = (Key::of(self.key_of_list(forgotten.lists)), forgotten.floors);
             let list = encode(&Tombstones {
                 floors,
                 locked,
                 wrong,
+                tagged,
             });
             self.store.put(Row::new(key, &[], Record::Some(&list)));
             self.standing.forgotten.lists += 1;

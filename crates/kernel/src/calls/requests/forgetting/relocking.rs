@@ -17,11 +17,12 @@ use crate::calls::requests::lanes::views;
 use crate::calls::requests::tallying::tally;
 use crate::consensus::context::Context;
 use crate::consensus::replica::Logs;
-use crate::governance::keys::{AccountHash, TryId};
+use crate::governance::keys::AccountHash;
 use crate::ledger::DELETED;
 use crate::ledger::command::{Command, Milestone, Relocked};
 use crate::ledger::head::Head;
 use crate::ledger::rulings::NoRecord;
+use crate::ledger::tallies::Guess;
 use crate::ledger::tombstones::Tombstones;
 
 /// Proposes the last fences of an account that a try has just locked, unless a lane besides home has one. If so, it
@@ -64,15 +65,16 @@ pub(in crate::calls::requests) fn may_lack_locks(logs: &Logs, home: usize) -> bo
 pub(in crate::calls::requests) fn relock_late(cx: &Context, logs: &mut Logs, head: &Head) -> bool {
     (0..LOGS).any(|lane| {
         let all = logs[lane].ledger.unread_tombstones().iter();
-        let owed = all.filter(|(account, it)| *account == head.account && lacks(head, *it));
-        let owed = Vec::from_iter(owed.map(|(_, it)| *it));
+        let own = all.filter(|(account, _)| *account == head.account);
+        let owed = own.map(|(_, id)| id.map(Guess::from));
+        let owed = Vec::from_iter(owed.filter(|it| lacks(head, *it)));
         make_up_for(cx, logs, lane, head, &owed);
         !owed.is_empty()
     })
 }
 
-fn lacks(head: &Head, wrong: Option<TryId>) -> bool {
-    head.lacks_cause_of(DELETED) && wrong.is_none_or(|id| !head.tallies.has(id))
+fn lacks(head: &Head, wrong: Option<Guess>) -> bool {
+    head.lacks_cause_of(DELETED) && wrong.is_none_or(|it| !head.tallies.has(it))
 }
 
 /// One lane's.
@@ -84,7 +86,7 @@ pub(super) struct Relocking {
     /// Lists, which are in the lane's own store, and accounts, which never are.
     pub wanted: BTreeMap<AccountHash, Needed>,
     /// What each of those accounts must show, unless it is locked. `None` is a lock.
-    owed: BTreeMap<AccountHash, Vec<Option<TryId>>>,
+    owed: BTreeMap<AccountHash, Vec<Option<Guess>>>,
     /// For so many ticks of its turns, nothing that is wanted could be read.
     stalled: u64,
     next_proposal: u64,
@@ -157,7 +159,8 @@ impl Relocking {
         if has_every_list && is_over && self.next_proposal <= now {
             self.next_proposal = now + RETRY_TICKS;
             let owed = self.owed.iter();
-            let owed = owed.flat_map(|(account, all)| all.iter().map(|it| (*account, *it)));
+            let owed =
+                owed.flat_map(|(account, all)| all.iter().map(|it| (*account, it.map(|it| it.id))));
             let relocked = Relocked {
                 lists: self.lists,
                 floors: logs.each_ref().map(|it| it.ledger.stamp()),
@@ -175,6 +178,7 @@ impl Relocking {
             floors,
             locked,
             wrong,
+            tagged,
         } = list;
         self.stalled = 0;
         let has_lost = |home: usize| logs[home].ledger.has_lost(floors[home]);
@@ -183,7 +187,8 @@ impl Relocking {
             self.next = 0;
         }
         let locks = locked.into_iter().map(|account| (account, None));
-        let tries = wrong.into_iter().map(|(account, id)| (account, Some(id)));
+        let untagged = wrong.into_iter().map(|(account, id)| (account, id.into()));
+        let tries = (untagged.chain(tagged)).map(|(account, guess)| (account, Some(guess)));
         for (account, owed) in locks.chain(tries).filter(|it| has_lost(it.0.home())) {
             self.owed.entry(account).or_default().push(owed);
             self.want(account);
@@ -195,13 +200,13 @@ impl Relocking {
     }
 }
 
-fn make_up_for(cx: &Context, logs: &mut Logs, lane: usize, head: &Head, owed: &[Option<TryId>]) {
+fn make_up_for(cx: &Context, logs: &mut Logs, lane: usize, head: &Head, owed: &[Option<Guess>]) {
     let (account, version) = (head.account, DELETED);
     if owed.contains(&None) {
         let skip = Command::Skip(Milestone { account, version });
         return (logs[account.home()].proposer).commit_with(cx, None, (skip, head));
     }
-    for id in owed.iter().flatten() {
-        tally(cx, logs, lane, head, (*id).into());
+    for guess in owed.iter().flatten() {
+        tally(cx, logs, lane, head, *guess);
     }
 }

@@ -96,6 +96,17 @@ fn a_hold_keeps_its_tag_when_its_lane_forgets_the_others_or_is_restated() {
 }
 
 #[test]
+fn a_typo_that_every_lane_has_held_is_one_guess_after_a_rollback_of_home_too() {
+    let mut bench = Bench::with_tags_after(0);
+    bench.hold_one_typo_everywhere();
+    bench.tidy_up();
+    bench.roll_back_home();
+    bench.serve_in_time(trying(RIGHT));
+    let tags = Vec::from_iter(bench.head().tallies.guesses().map(|it| it.tag.is_some()));
+    assert_eq!(tags, [true]);
+}
+
+#[test]
 fn no_try_has_a_tag_until_every_log_is_in_format_7() {
     let mut bench = Bench::with_tags_after(0);
     bench.logs[LOGS - 1].ledger.assume_format(AFTER_0_2_0);

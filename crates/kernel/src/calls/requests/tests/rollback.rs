@@ -183,7 +183,7 @@ impl Bench {
     }
 
     /// Long after the lanes have forgotten, home alone goes back to just after the enrollment.
-    fn roll_back_home(&mut self) {
+    pub fn roll_back_home(&mut self) {
         self.roll_back_home_to(Self::enrolled());
     }
 
@@ -199,7 +199,7 @@ impl Bench {
     }
 
     /// Like `serve`, while the box does its own work too.
-    fn serve_in_time(&mut self, operation: Operation) -> Decision {
+    pub fn serve_in_time(&mut self, operation: Operation) -> Decision {
         let at_once = self.request(operation);
         let round = |_| {
             self.look_back(1);
