@@ -49,6 +49,24 @@ Only the chosen ones were built.
 
 Each call first asks for credentials, the status and the version. A prepared restore does that ahead, and then sends one call, as an `Account` does. A reset adds three calls to learn its version.
 
+These are from `backup.py --times`: unprepared, at the standard cost, with the password check on, and so with up to two stretches. They are upper bounds. The builds were debug builds, the machine was busy, and the script relays each call and runs a program for each token.
+
+| ms: median (worst) of five | Rust | Node | Kotlin | Swift |
+|---|---|---|---|---|
+| `turn_on` | 559 (636) | 699 (773) | 675 (931) | 565 (819) |
+| `check_password` | 398 (414) | 288 (363) | 462 (493) | 388 (521) |
+| `change_password` | 741 (774) | 668 (705) | 843 (997) | 775 (817) |
+| `status` | 133 (139) | 72 (86) | 164 (171) | 154 (167) |
+| `recovery_code` | 140 (144) | 65 (75) | 171 (193) | 144 (156) |
+| `restore_with_code` | 3 (8) | 9 (11) | 15 (16) | 9 (12) |
+| `restore` | 512 (589) | 674 (684) | 688 (789) | 662 (688) |
+| `start_over` | 793 (840) | 942 (980) | 1045 (1057) | 917 (966) |
+| `turn_off` | 297 (328) | 386 (460) | 366 (403) | 360 (377) |
+
+## What the tests catch
+
+The kill test kills the Rust app and the Node app 212 times each. In TypeScript we took out one rule at a time, and a test failed each time: storing the key first, heeding the note, comparing the version, recalling the reset, and the tabs' lock.
+
 ## Limits
 
 - A rollback uses versions again, so rule 4 can then be wrong.
