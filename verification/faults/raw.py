@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import hashlib
 import json
 import multiprocessing
 import secrets
@@ -13,8 +14,10 @@ from contextlib import closing, suppress
 import exchange
 import sealing
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-LINK_VERSION, RAW_PATIENCE_S = 3, 10
+LINK_VERSION, MAX_RECORD, RAW_PATIENCE_S = 4, 8192, 10
 HINTS = ("working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box", "expired_pass")
 
 
@@ -45,7 +48,23 @@ class Links:
         except BaseException:
             writer.close()
             raise
-        return reader, writer
+        nonce, scalar = challenge[2:], hashlib.sha512(self.key.private_bytes_raw()).digest()[:32]
+        shared = X25519PrivateKey.from_private_bytes(scalar).exchange(X25519PublicKey.from_public_bytes(nonce))
+        return reader, Tagged(writer, hashlib.sha256(b"hushvault gateway tags" + nonce + self.key.public_key().public_bytes_raw() + shared).digest())
+
+
+class Tagged:
+    """A link's writer after the handshake, which sends records with their tags."""
+
+    def __init__(self, writer, key):
+        self.writer, self.key, self.records = writer, AESGCM(key), 0
+        self.close, self.drain, self.transport = writer.close, writer.drain, writer.transport
+
+    def write(self, frames):
+        for start in range(0, len(frames), MAX_RECORD):
+            record = frames[start : start + MAX_RECORD]
+            self.writer.write(len(record).to_bytes(2, "big") + record + self.key.encrypt(self.records.to_bytes(12, "big"), b"", record))
+            self.records += 1
 
 
 def signing_key(path):
