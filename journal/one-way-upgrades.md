@@ -43,4 +43,9 @@ The leader of log 0 proposes `LeftFormat5` once it has a link to every seat, and
 
 All conversion is in `migrate/`, but for what the running logs need: the commands of `ledger/takeover.rs`, and the repair of missing records. The first try made `ledger/released` a plain child of that folder, and gave 33 errors of privacy: `put_head`, `follow` and `Head::learn` would have been open to the whole kernel. So the files moved, and `ledger` still declares them with `#[path]`. The layers test forbids any other mention.
 
-The same test holds the rest of the kernel to 21,000 lines. The whole had 22,196 in release 0.3.0. A higher ceiling needs its reason here.
+The same test puts a ceiling on the rest of the kernel. The whole had 22,196 lines in release 0.3.0. A higher ceiling needs its reason here.
+
+| ceiling | reason |
+|---|---|
+| 21,000 | The aim. The changes above left 20,912. |
+| 21,400 | Mending known losses added about 460 lines: [tags](one-anchor.md), [moves that outlast a rollback](moves-and-rollbacks.md), tickets that name their opening, and [the digests](comparing-ledgers.md). Little of what they replace could go. Apps of 0.3.0 still send memos and the old steps of a move, and stored logs hold both. |
