@@ -52,7 +52,7 @@ Since `4d1ed8c` the disk is version 4, the links between boxes 5, receipts 4, or
 - A machine whose entropy repeated could give an offline test of a password. It no longer does.
 - Lost frames during a swap of seats could let two leaders commit different entries. So could a host that kept news of a commit from before a rollback. Both are mended.
 - A body that came a byte at a time could exhaust a gateway's memory, or a phone's, and unsigned orders could stop a box. Neither can now.
-- The allowance refills in three hours of service, so strangers can no longer spend it for good. It now only slows an insider: see [the allowance](../docs/custodians.md#the-allowance), and take the new alert `AllowanceRefillingFast`.
+- The allowance refills in three hours of service, so strangers can no longer spend it for good. It now only slows an insider: see [the allowance](../docs/runbook.md#the-allowance), and take the new alert `AllowanceRefillingFast`.
   A wrong try stays charged once, and a spent allowance refuses no reset.
 - The extra writes are 1,125 million and not 15, which a million accounts cannot spend, even if all are picked for one log.
 - Passes that hold many of a gateway's connections give way first.

@@ -31,7 +31,7 @@ guess that misses on any other account stays charged, as before, so he can still
 
 Five boxes on one busy machine, 40 s of 400 recoveries a second, three tries in ten mistyped, one phone in a hundred vanishing,
 and one site killed for 10 s. The lanes charged 7,285 tries and refunded 7,207, which is **98.9%**. The
-[arithmetic for a year](../docs/custodians.md#the-allowance) assumes 98%.
+[arithmetic for a year](../docs/runbook.md#the-allowance) assumes 98%.
 
 ## How it was checked
 

@@ -79,7 +79,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: At the rate of the last six hours, a log spends its part of the allowance within two weeks.
-          runbook: docs/custodians.md#the-allowance
+          runbook: docs/runbook.md#the-allowance
 
       # Guessing that keeps below the rate of the refills never shows as spent.
       - alert: AllowanceRefillingFast
@@ -94,21 +94,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Half the budget for deletions is spent. When all is, deletions are refused.
-          runbook: docs/custodians.md#the-budget-for-deletions
+          runbook: docs/runbook.md#the-budget-for-deletions
 
       - alert: WritesRunningOut
         expr: max(hushvault_log_writes_spent / hushvault_log_writes_granted and on (instance) hushvault_ready == 1) >= 0.95
         labels: {severity: ticket}
         annotations:
           summary: A twentieth of the budget for writes is left. When none is, enrollments and changes are refused.
-          runbook: docs/custodians.md#the-budget-for-writes
+          runbook: docs/runbook.md#the-budget-for-writes
 
       - alert: ExtraWritesHalfSpent
         expr: max(hushvault_log_extra_writes_spent / hushvault_log_extra_writes_granted and on (instance) hushvault_ready == 1) >= 0.5
         labels: {severity: ticket}
         annotations:
           summary: Half the extra writes are spent. When all are, accounts past their eighth write can make no more.
-          runbook: docs/custodians.md#the-budget-for-writes
+          runbook: docs/runbook.md#the-budget-for-writes
 
       - alert: AccountsDisputed
         expr: max(hushvault_log_disputed_records) > 0

@@ -15,7 +15,7 @@ The TPM and the fleet get the same bytes in both, so no check of ours can tell t
 Nor can the secrets stay inside the TPM. It cannot judge a log or run the exchange, so it would have to decrypt any record for the program that asks, and in B that program is the owner's.
 
 **What is done.** What tells A from B lies outside the wire, so people must look. The charter can name [inspectors](../../docs/tpm.md#who-vouches-for-a-host) in place of the TPM's maker, and then a bought TPM is refused
-(`a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_those_inspected`). No chip gets a seat without the custodians. The docs list [what a host must be](../../docs/tpm.md#what-a-real-host-must-do), which includes having no root. [The boot image](../../docs/image.md) has none.
+(`a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_those_inspected`). No chip gets a seat without the custodians. The docs list [what a host must be](../../docs/tpm.md#what-a-real-host-must-do), which includes having no root. [The boot image](../../docs/tpm.md#the-boot-image) has none.
 
 **Test.** `a_genuine_tpm_outside_a_sound_host_gives_its_owner_nothing` is expected to fail.
 

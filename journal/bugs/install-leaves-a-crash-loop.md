@@ -1,6 +1,6 @@
 # The documented founding installed boxes that could not start
 
-**How it showed.** An independent review followed `docs/founding.md` on a fresh Debian 12. The boxes lacked libtss2, systemd restarted them for ever, and `provision` exited 0. The page also did not say how to give `found` several signed copies.
+**How it showed.** An independent review followed `docs/deploying.md` on a fresh Debian 12. The boxes lacked libtss2, systemd restarted them for ever, and `provision` exited 0. The page also did not say how to give `found` several signed copies.
 
 **Cause.** Only the Debian package named the libraries. `systemctl enable --now` succeeds as soon as the program has been executed.
 

@@ -1,6 +1,6 @@
 # A reopening fails if the only box with the freshest copy dies after the signing
 
-**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended, but for a bare majority of stand-ins, and [one case on TPMs](../../docs/custodians.md).
+**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended, but for a bare majority of stand-ins, and [one case on TPMs](../../docs/runbook.md#for-custodians).
 
 **How it shows.** An independent review cut the power under load, one box 50 ms after the others. That box died once the order was signed. The other four held every commit, and needed a second signing.
 

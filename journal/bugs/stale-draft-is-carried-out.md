@@ -8,7 +8,7 @@
 **Fix.** Every draft has a random number, which the custodians sign with the rest. `submit` now says that another amendment has taken the serial.
 To draft only from a box that serves would not do: a host chooses which boxes answer, and how far behind they are.
 
-**Cost.** The disk and the links are version 4, and order files 3. A stale draft still wastes a ceremony. The number is the drafter's, so an operator who copies an old order gets the old answer; custodians see its serial, and [the statement](../../docs/custodians.md) shows what is in force.
+**Cost.** The disk and the links are version 4, and order files 3. A stale draft still wastes a ceremony. The number is the drafter's, so an operator who copies an old order gets the old answer; custodians see its serial, and [the statement](../../docs/runbook.md#for-custodians) shows what is in force.
 
 **Test.** `a_stale_draft_does_not_pass_for_an_earlier_amendment_with_the_same_terms` in `crates/cli/tests/fleet/custodians.rs`.
 

@@ -39,7 +39,7 @@ struct FoundParts {
     sites: Vec<String>,
     /// A URL whose name DNS resolves to the nearest site.
     // A phone that does not know its site then need not ask every site, a gain that was not measured. It is off because
-    // it needs geo-DNS. Give it if you have that. It has no journal entry: see docs/founding.md, and
+    // it needs geo-DNS. Give it if you have that. It has no journal entry: see docs/deploying.md, and
     // journal/client-timers.md for the asking.
     #[arg(long, value_name = "URL")]
     nearest: Option<String>,
@@ -57,7 +57,7 @@ struct FoundParts {
     addresses: Vec<(String, IpAddr)>,
     /// A PEM file with the roots of the gateways' certificates, if they are not the web's usual ones.
     // It lets gateways use a private CA, and there is no gain to measure. It is off because the usual roots need no
-    // file. Give it only for such a CA. It has no journal entry: see docs/founding.md.
+    // file. Give it only for such a CA. It has no journal entry: see docs/deploying.md.
     #[arg(long, value_name = "FILE")]
     gateway_roots: Option<PathBuf>,
     /// Where to write the fleet file.

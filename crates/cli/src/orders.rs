@@ -66,7 +66,7 @@ pub struct Sign {
     id: Option<String>,
     /// Do not ask. Unless nobody else can write the file, give --id too.
     // It lets a script sign, and there is no gain to measure. It is off because a person should read what they sign.
-    // Give it only in scripts. It has no journal entry: see docs/custodians.md, and journal/ceremonies.md for what a
+    // Give it only in scripts. It has no journal entry: see docs/runbook.md, and journal/ceremonies.md for what a
     // hostile folder can do.
     #[arg(long)]
     yes: bool,

@@ -8,7 +8,7 @@ use hushvault_link::dial::{VACANT, is_address};
 use hushvault_protocol::text;
 use serde::{Deserialize, Serialize};
 
-/// `docs/configuration.md` describes each field.
+/// `docs/deploying.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -26,7 +26,7 @@ pub struct Config {
     pub fleet_file: Option<PathBuf>,
     /// A one-way delay, in both directions, on links to boxes of other sites: for rehearsals on one machine.
     // It is off because it only slows a real fleet. Set it as the boxes' is. It was not measured, and has no journal
-    // entry: journal/box-threads.md has the boxes' delay, and docs/configuration.md this one.
+    // entry: journal/box-threads.md has the boxes' delay, and docs/deploying.md this one.
     #[serde(default)]
     pub site_delay_ms: u64,
     /// Threads for phones. The default is one for each core, up to 8.
@@ -45,7 +45,7 @@ pub struct Listen {
     /// Plain HTTP, for a proxy that has ended TLS.
     // A proxy can serve clients that lack TLS 1.3, a gain that was not measured. It is off because it has fewer
     // defences against floods. Set it only where nothing but the proxy can reach it. It has no journal entry: see
-    // docs/gateway.md and docs/configuration.md.
+    // docs/deploying.md.
     pub http: Option<SocketAddr>,
     // Datagrams spare a phone its handshakes: on a link of 70 ms a cold try's p99 was 270 ms, and 482 by HTTPS alone,
     // in one run. It has no default, since it needs an address. Set it wherever UDP can reach the gateway, as the
@@ -69,7 +69,7 @@ impl Config {
         let read = || Self::parse(&std::fs::read(path)?);
         let mut config = read().with_context(|| {
             format!(
-                "cannot use the config {} (see docs/configuration.md)",
+                "cannot use the config {} (see docs/deploying.md)",
                 path.display()
             )
         })?;

@@ -1,4 +1,4 @@
-//! The untrusted way in. It holds no secret of the vault and nothing durable: see `docs/gateway.md`.
+//! The untrusted way in. It holds no secret of the vault and nothing durable: see `docs/architecture.md`.
 //!
 //! ```text
 //!  `web` ────────┐                                  ┌── `links` ── box

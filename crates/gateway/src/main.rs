@@ -14,13 +14,13 @@ const COMMIT: &str = hushvault_stamp::commit!();
 #[derive(Parser)]
 #[command(name = "hushvault-gateway", version = version())]
 struct Arguments {
-    /// The gateway's TOML config, which names its boxes and its link_key; see docs/configuration.md
+    /// The gateway's TOML config, which names its boxes and its link_key; see docs/deploying.md
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// When told to stop, fail /ready but serve on for this long, so that a load balancer notices first
     // The balancer then sends no phone to a gateway that has gone, a gain that was not measured. It is 0 because with
     // no balancer it only delays the stop. Behind one, give the time that its health check takes to fail. It has no
-    // journal entry: see docs/configuration.md.
+    // journal entry: see docs/deploying.md.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     notice_ms: u64,
     /// Log one JSON object a line

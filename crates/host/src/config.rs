@@ -15,7 +15,7 @@ use crate::kernel::Tuning;
 use crate::kernel::governance::PublicKey;
 use crate::tuning::{CONFIG_GLANCE, MAX_GATEWAYS};
 
-/// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
+/// `docs/deploying.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -78,7 +78,7 @@ pub struct Listen {
 pub enum ConfigError {
     #[error("cannot read the config {0}: {1}")]
     Unreadable(PathBuf, io::Error),
-    #[error("the config {0} is wrong (see docs/configuration.md): {1}")]
+    #[error("the config {0} is wrong (see docs/deploying.md): {1}")]
     Wrong(PathBuf, String),
 }
 

@@ -16,7 +16,7 @@ const COMMIT: &str = hushvault_stamp::commit!();
 
 const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
 
-  --config FILE   The box's TOML config; see docs/configuration.md
+  --config FILE   The box's TOML config; see docs/deploying.md
   --log-json      Log one JSON object a line
   --version       Print the release, its commit and the formats that it knows";
 

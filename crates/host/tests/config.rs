@@ -4,7 +4,7 @@ use hushvault_box::{Config, ConfigError};
 
 /// The example in the documentation, so that it cannot go stale.
 fn example() -> &'static str {
-    let page = include_str!("../../../docs/configuration.md");
+    let page = include_str!("../../../docs/deploying.md");
     page.split_once("```toml\n")
         .unwrap()
         .1

@@ -20,7 +20,7 @@ pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
 /// Room for the new releases before the old are removed.
 pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
 
-/// `docs/configuration.md` describes each field.
+/// `docs/deploying.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TpmConfig {

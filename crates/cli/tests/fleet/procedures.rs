@@ -224,7 +224,7 @@ fn the_founding_loop_may_be_run_again() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());
     stdout_of(desk.run("hushvault make factory factory.key"));
-    let lines = blocks("docs/founding.md", "A real fleet").remove(0);
+    let lines = blocks("docs/deploying.md", "A real fleet").remove(0);
     let the_loop = format!("HOSTS='a b'\n{}", lines.split("CHIPS=").next().unwrap());
     let ids = || ["a.id", "b.id"].map(|id| fs::read_to_string(dir.path().join(id)).unwrap());
 
