@@ -14,7 +14,7 @@
 |---|---|---|
 | a ticket | era and version | [mended](ticket-outlives-a-rollback.md) |
 | a parked copy, a notice | a version | [mended](../moves-and-rollbacks.md) |
-| a voucher | the key and a version | It fits any copy of those. One from an abandoned history brings back that history's count, which the rollback had given back anyway. |
+| a voucher | the key and a version | [open](vouchers-outlive-a-rollback.md) |
 | a receipt, a write in doubt | the write's random id, and versions | The fleet is asked by id, so an undone write is never `changed`. |
 | a reset secret | the record's own check | Sound, once tickets are. This and the last are in `no_ticket_receipt_or_reset_secret_passes_for_another_record_of_its_version`. |
 | the key between the halves of a change of password | a version | [open](change-outlives-a-rollback.md) |

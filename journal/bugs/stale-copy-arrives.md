@@ -26,6 +26,6 @@ One older test parked twice to show that a retry is free, with a new token each 
 
 ## What is left
 
-An app of 0.3.0 or before knows a record only by its version. On TPMs the old fleet refuses its `leave` once it has given up exactness. Restored stand-ins do not know that they were restored. There, such an app's move brings an abandoned copy of the same version into force, and the person needs the password that the rollback undid, or a phone that holds the key.
+An app of 0.3.0 or before knows a record only by its version. On TPMs the old fleet refuses its `leave` once it has given up exactness. Restored stand-ins do not know that they were restored, and boxes of 0.3.0 have no such rule. There, such an app's move brings an abandoned copy of the same version into force, and the person needs the password that the rollback undid, or a phone that holds the key.
 
 `an_older_apps_move_after_restored_stand_ins_undoes_no_later_change` is expected to fail.

@@ -1,6 +1,6 @@
 # A rollback of the successor loses a key that had moved
 
-**Mended on TPMs, in format 7:** [the move waits for an advance that comes anyway](../moves-and-rollbacks.md). Restored stand-ins stay a limit. The rest of this page is from before that.
+**Mended on TPMs, in format 7:** [the move waits for an advance that comes anyway](../moves-and-rollbacks.md). Restored stand-ins stay a limit. A fleet in format 6 does not know when a copy was parked, so `so_does_one_that_moves_to_a_fleet_in_format_6` is expected to fail. The rest of this page is from before that.
 
 **How it shows.** An independent review put back a successor's machines, with their stand-in chips, to before a move. The custodians reopened it, and the key was in neither fleet. [Giving up exactness](giving-up-exactness.md) can do the same. No exact reopening on real chips does, and each of these also loses the enrollments of that time.
 

@@ -87,9 +87,20 @@ impl Rig {
 
     /// Two like `five`. They take one turn, or two tests could each hold half of theirs.
     pub async fn two(tpms: bool) -> (Self, Self) {
+        Self::two_in(tpms, TempDir::new().unwrap()).await
+    }
+
+    /// The second is founded on another charter.
+    #[cfg(feature = "tpm")]
+    pub async fn two_on_tpms_with(edit: impl FnOnce(Charter) -> Charter) -> (Self, Self) {
+        Self::two_in(true, Self::laid_out(edit)).await
+    }
+
+    async fn two_in(tpms: bool, second: TempDir) -> (Self, Self) {
         let mut both = turn(10).await;
-        let start = |turn| Self::start_in(turn, Hosts::Sound, 1, 20, tpms, TempDir::new().unwrap());
-        tokio::join!(start(both.split(0).unwrap()), start(both))
+        let start = |turn, dir| Self::start_in(turn, Hosts::Sound, 1, 20, tpms, dir);
+        let first = start(both.split(0).unwrap(), TempDir::new().unwrap());
+        tokio::join!(first, start(both, second))
     }
 
     pub async fn forty_five() -> Self {

@@ -120,7 +120,7 @@ impl Fleets {
     }
 }
 
-fn as_predecessor(rig: &Rig) -> Predecessor {
+pub fn as_predecessor(rig: &Rig) -> Predecessor {
     let file = rig.folder().fleet_file().unwrap();
     Predecessor {
         fleet: file.fleet,
@@ -145,7 +145,7 @@ fn assert_is(outcome: Outcome, result: &str, guesses_left: u8) {
 }
 
 /// How many verdicts these guesses get from one box.
-async fn guess_at(rig: &Rig, person: usize, only_box: usize, guesses: usize) -> usize {
+pub async fn guess_at(rig: &Rig, person: usize, only_box: usize, guesses: usize) -> usize {
     let mut verdicts = 0;
     for _ in 0..guesses {
         let mut phone = rig.phone(person, rig.token(person), only_box);

@@ -9,7 +9,9 @@ use hushvault_kernel::governance::budget::Budget;
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::fleet::RootKey;
-use hushvault_protocol::moving::{Destination, Move, Notice, Predecessor, Voucher, Whereabouts};
+use hushvault_protocol::moving::{
+    Destination, Move, Notice, Predecessor, RecordName, Voucher, Whereabouts,
+};
 use hushvault_protocol::wire::{Answer, Finish, NewRecord, Objection, Purpose};
 
 use super::*;
@@ -23,12 +25,12 @@ pub async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
     }
 }
 
-fn for_anything(rig: &Rig) -> String {
+pub fn for_anything(rig: &Rig) -> String {
     let service = rig.folder().account_service().unwrap().scoped(Scope::ALL);
     service.credentials(&account(0)).token
 }
 
-async fn answer_to(rig: &Rig, token: String, step: Move) -> Answer {
+pub async fn answer_to(rig: &Rig, token: String, step: Move) -> Answer {
     let mut link = Link::to(rig, 0).await;
     let Answer::Ticket(ticket) = link.ask(&opening(rig, token, Purpose::Move)).await else {
         panic!("there is no ticket")
@@ -286,17 +288,35 @@ async fn a_copy_from_before_a_rollback_of_the_old_fleet_blocks_no_move() {
 }
 
 /// As a released app does for person 0's first record. Says whether it has left.
-pub async fn leave_by_version(Fleets { old, new }: &Fleets) -> bool {
+pub async fn leave_by_version(fleets: &Fleets) -> bool {
+    leave_as(None, fleets).await.is_some()
+}
+
+/// Person 0's first record leaves, by this name or else by its version.
+pub async fn leave_as(record: Option<RecordName>, Fleets { old, new }: &Fleets) -> Option<Voucher> {
     let [in_old, in_new] = [old, new].map(|it| Binding {
         fleet: it.folder().fleet_file().unwrap().fleet,
         account: account(0),
     });
-    let leave = Move::Leave {
-        version: 1,
-        to: Destination::new(&in_new.fleet, Some(&key_of(0).parking_id(&in_new, 1))),
-        secret: Some(key_of(0).reset_secret(&in_old)),
+    let to = Destination::new(&in_new.fleet, Some(&key_of(0).parking_id(&in_new, 1)));
+    let (version, secret) = (1, key_of(0).reset_secret(&in_old));
+    let leave = match record {
+        Some(record) => Move::LeaveAs {
+            version,
+            record,
+            to,
+            secret,
+        },
+        None => Move::Leave {
+            version,
+            to,
+            secret: Some(secret),
+        },
     };
-    matches!(take(old, leave).await, Ok(Whereabouts::Left(_)))
+    match take(old, leave).await {
+        Ok(Whereabouts::Left(voucher)) => Some(voucher),
+        _ => None,
+    }
 }
 
 /// See journal/bugs/stale-copy-arrives.md. The copy is of a record that restored stand-ins have undone.

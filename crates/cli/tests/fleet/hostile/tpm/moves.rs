@@ -1,11 +1,15 @@
 //! Moves between fleets on TPMs that give up exactness. See `journal/bugs/successor-is-rolled-back.md`.
 
-use hushvault_client::{Obstacle, Outcome};
+use hushvault_client::{BackupKey, Obstacle, Outcome};
+use hushvault_kernel::governance::Charter;
+use hushvault_protocol::moving::{Move, RecordName, Voucher, Whereabouts};
 
 use super::limit::hurry;
 use super::*;
-use crate::successor::forgeries::{leave_by_version, park_by_version};
-use crate::successor::{Fleets, typed};
+use crate::successor::forgeries::{
+    answer_to, for_anything, leave_as, leave_by_version, park_by_version, take,
+};
+use crate::successor::{Fleets, as_predecessor, guess_at, typed};
 
 async fn fleets() -> Fleets {
     let (old, new) = Rig::two(true).await;
@@ -59,6 +63,22 @@ async fn a_key_that_is_moving_outlives_an_order_that_undoes_its_copy() {
 
 #[tokio::test]
 #[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn so_does_one_that_moves_to_a_fleet_in_format_6() {
+    let (old, new) = Rig::two_on_tpms_with(|it| Charter { format: 6, ..it }).await;
+    let fleets @ Fleets { old, new } = &Fleets { old, new };
+    old.people().enroll(0..1);
+    let before = Machines::copy(new);
+    if park_by_version(fleets).await {
+        assert!(leave_by_version(fleets).await);
+    }
+    assert_eq!(go_back(new, &[before]).await, 0);
+    let heard = fleets.phone(0).recover(typed(0)).await;
+    assert_eq!(heard.name(), "key", "known issue: {heard}");
+}
+
+#[tokio::test]
+#[ignore = "slow"]
 async fn once_a_key_has_left_no_order_undoes_its_copy() {
     let Fleets { old, new } = fleets().await;
     let new = hurry(new).await;
@@ -101,6 +121,72 @@ async fn after_such_an_order_in_the_old_fleet_a_record_leaves_only_by_its_name()
     go_back(new, &[]).await;
     assert!(has_moved(fleets, 0).await);
     assert_has_the_key(fleets, 0).await;
+}
+
+/// Every box has the records by then.
+fn copy_the_old(Fleets { old, .. }: &Fleets) -> Machines {
+    (0..5).for_each(|number| old.people().recover(0..1, 10, Some(number)));
+    Machines::copy(old)
+}
+
+/// Person 0's move, as far as its voucher.
+async fn park_and_leave(fleets: &Fleets) -> Voucher {
+    assert!(!has_moved(fleets, 0).await);
+    go_back(&fleets.new, &[]).await;
+    let heard = take(&fleets.old, Move::Identify(RecordName::NONE)).await;
+    let Ok(Whereabouts::Identified(identity)) = heard else {
+        panic!("{heard:?}")
+    };
+    leave_as(Some(identity.record), fleets).await.unwrap()
+}
+
+/// See `journal/bugs/vouchers-outlive-a-rollback.md`, for the next two as well.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn an_order_in_the_old_fleet_leaves_no_account_in_both() {
+    let fleets @ Fleets { old, new } = &fleets().await;
+    let before = copy_the_old(fleets);
+    park_and_leave(fleets).await;
+    assert_has_the_key(fleets, 0).await;
+    assert_eq!(go_back(old, &[before]).await, 0);
+    let verdicts = guess_at(new, 0, 0, 11).await + guess_at(old, 0, 0, 11).await;
+    assert_eq!(verdicts, 10, "known issue: each fleet has the record");
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_voucher_that_an_order_has_undone_brings_back_no_replaced_key() {
+    let fleets @ Fleets { old, new } = &fleets().await;
+    let before = copy_the_old(fleets);
+    let (from, voucher) = (as_predecessor(old), park_and_leave(fleets).await);
+    assert_eq!(go_back(old, &[before]).await, 0);
+    let later = BackupKey::new([7; 32]);
+    let replaced = fleets.phone(0).replace_key(typed(0), &later).await;
+    assert_eq!(replaced.name(), "changed");
+    take(new, Move::Arrive { from, voucher }).await.unwrap();
+    let heard = fleets.phone(0).recover(typed(0)).await.to_json();
+    assert_eq!(heard["result"], "key");
+    assert_eq!(heard["key"], hex::encode([7; 32]), "known issue");
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_lockout_that_an_order_has_undone_loses_no_key_that_moves_later() {
+    let fleets @ Fleets { old, new } = &fleets().await;
+    let before = copy_the_old(fleets);
+    old.people().lock(0);
+    let Ok(Whereabouts::Stayed(notice)) = take(old, Move::Ask).await else {
+        panic!("there is no notice")
+    };
+    assert_eq!(go_back(old, &[before]).await, 0);
+    park_and_leave(fleets).await;
+    let from = as_predecessor(old);
+    answer_to(new, for_anything(new), Move::Tell { from, notice }).await;
+    let heard = fleets.phone(0).recover(typed(0)).await;
+    assert_eq!(heard.name(), "key", "known issue: {heard}");
 }
 
 /// Or to move everyone would destroy the chips, and so every key.
