@@ -43,6 +43,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Three holes in the budgets and in `enrolled`](budgets-attacked.md): guesses taken before the owner came, writes spent by a few, and an answer after a lockout
 - [The identity point stays](the-identity-point.md): what of `x = 0` is left to the hardware
 - [Sealed calls](sealed-calls.md): the channel moves from the connection into the message
+- [Attacks that fail](attacks-that-fail.md), and what some that work take
 
 ## No disk is believed
 

@@ -1,7 +1,7 @@
 # Epoch keys
 
 **The problem.** Every key followed from the seed. So one chip, stolen or retired and broken years later, opened every disk that was ever copied, with the records that had been erased.
-We wanted two guarantees: a retired chip opens nothing that is written later, and old copies stop opening at all. [The rules](../docs/proofs.md#epochs) and [what they leave out](../docs/threat-model.md#epochs) are in the documents.
+We wanted two guarantees: a retired chip opens nothing that is written later, and old copies stop opening at all. [The rules](../docs/proofs.md#epochs) and [what they leave out](../docs/promises.md#epochs) are in the documents.
 
 ## How a chip gets a key
 

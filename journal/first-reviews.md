@@ -23,7 +23,7 @@ own order. `crates/core/src/consensus/tests/retired.rs` now has a test for each,
 
 ## Left as they are
 
-These come from reading, not from a test. The [threat model](../docs/threat-model.md) states them.
+These come from reading, not from a test. The [threat model](../docs/promises.md#threat-model) states them.
 
 - A try that is sent to all five lanes at once is one guess, but is charged to the allowance five times. An account can
   spend at most 40, and 10 in one lane. So five million accounts in an attacker's hands can spend one lane's default share,

@@ -39,5 +39,5 @@ The price of the first mend: a change of password that ends so, and is then aske
 
 ## Not mended
 
-[The threat model](../docs/threat-model.md#what-is-not-protected) now also covers churn and bandwidth at a box's port, replays
+[The threat model](../docs/promises.md#what-is-not-protected) now also covers churn and bandwidth at a box's port, replays
 in a flood, aiming at one box, and the backup key as a credential. [How each ended](weakenings-argued.md#what-the-review-of-sealed-calls-left).

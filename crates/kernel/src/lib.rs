@@ -14,7 +14,7 @@
 //!   warning then takes only an order that gives up 25 minutes of commits, wrong guesses included
 //!   (`consensus/journal/floor.rs`). A stand-in whose file is put back cannot know.
 //! - **Its libraries:** `raft` is correct, and the cryptography takes constant time.
-//! - **SPAKE2+:** a phone's share commits it to one password (`docs/threat-model.md` has the argument).
+//! - **SPAKE2+:** a phone's share commits it to one password (`docs/proofs.md` has the argument).
 //!
 //! Each folder may use only those earlier in this table, and nothing uses the last. `tests/layers.rs` keeps it so.
 //!
