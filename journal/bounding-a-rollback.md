@@ -67,3 +67,11 @@ Only the chosen one was built. The others were weighed by argument.
 
 During an amendment every try waits for a few TPM writes, and all TPMs write at once, as they do at a reopening. A power cut then relies on their counters surviving a torn
 write, which the TPM's specification demands and we cannot test. [Long cuts, again and again,](bugs/long-cuts-wear-a-tpm.md) took more writes. Mending that made the entries a second apart, and every count here ten times as large.
+
+## The bound and the wear, as built
+
+1. Each leader appends an empty entry for every second of service, and when its term starts.
+2. A box acknowledges at most 1,480 of those, counting any that a snapshot skips, without incrementing the TPM's counter. An amendment, a start's first snapshot and a new era each need an increment too.
+3. Any majority that accepts a reopening includes a chip that acknowledged the last commit, and that chip refuses a log from before its last increment.
+
+Ten years take 499,009 writes, with an increment every 23 minutes, ten starts a day (at most 6 writes each), a reopening a day (8), an upgrade a week (27), and an epoch with each upgrade and each month (12). Returning from a long cut takes one write, and after 64 of those a box gets only one in 25 minutes.

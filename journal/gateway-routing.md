@@ -17,7 +17,7 @@ We weighed these on paper, and built only the last.
 
 Distance, queue, our own recent rate and the box's word all become a wait, so "another site, if need be" is no special case. The rate acts
 before a queue exists. The queue, read from pings, covers what the rate cannot see: other gateways, and a slow machine.
-[The manual](../docs/architecture.md#choosing-a-box) has the numbers. The 4,000 calls a second that fill a box are an estimate, a fifth of what
+[The manual](../crates/gateway/README.md#choosing-a-box) has the numbers. The 4,000 calls a second that fill a box are an estimate, a fifth of what
 4 cores take. They have not been tuned on separate machines.
 
 ## Silence

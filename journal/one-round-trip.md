@@ -31,7 +31,7 @@ Two problems took longer than the idea.
 charge. If each lane charges separately, an honest retry pays twice. Pinning a try to its first lane would leave it waiting
 for that lane's election. The way out was already in the exchange: the client's share commits it to one password. So a retry
 sends the same share, the id is a keyed hash of it, and a retry can go anywhere. The
-[threat model](../docs/promises.md#threat-model) has the argument. The hash must be keyed: 64 unkeyed bits fall to a birthday search.
+[page of proofs](../docs/proofs.md#where-the-exchange-departs-from-rfc-9383) has the argument. The hash must be keyed: 64 unkeyed bits fall to a birthday search.
 
 **An exact `guesses_left`.** A right try that asks the home log is back at two round trips. We considered writing every wrong
 try into all five logs, which is six commands a guess under a flood, and a quorum read riding on Raft's acknowledgements,

@@ -66,3 +66,9 @@ So merges write 120 MB a second with a billion accounts, and 200 with three.
 - A box that was away for longer than its peers keep their chain drops the entries that were only in its journal, if its own chain has a gap before them. It takes no seat until it has fetched them again.
 - A page that is lost everywhere keeps its segment on the disk for good, with any erased records in it. Its accounts cannot be deleted, since their counts are lost too.
 - A segment whose first page is lost everywhere is lost as a whole. So is a log's latest state, if one block that it needs is lost everywhere while every box is down.
+
+## The schedule, as built
+
+- **Compaction.** A log's accounts are split by hash into up to 1,024 partitions, each with a memtable, a *young* segment and an *old* one. After each 256 KiB of changes, the next partition's memtable is merged into its young segment. Every 32nd time, that is merged into the old one. The log schedules this, so all boxes write the same files. Merges and the scrub are [paced](../crates/host/src/stores.rs) to a sixteenth of a core, and speed up as they lag.
+- **Catching up.** A Raft snapshot is only a position. A box fetches the blocks that follow its own. If its peers have dropped those, it follows the log from their newest, and fetches segments meanwhile. A tiny plain file, `reloaded-*`, records that jump.
+- **Rebuilding.** A box fetches at [`rebuild_mb_s`](../docs/deploying.md#a-box), and resumes from the pages that it has. It asks its neighbours first. When a whole site is behind, one of its boxes imports each log and the others copy from it. On a slow link a box waits up to 40 s for a large reply before it asks another peer. After ten seconds, `hushvault fleet status`, the box's log and `hushvault_rebuild_seconds_left` show the time left.

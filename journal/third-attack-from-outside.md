@@ -31,7 +31,7 @@ would do. With three quarters of the places taken so, the gateway took itself fo
 | another phone's idle connection | closed | kept |
 
 That was one run each. Now a pass counts for eight connections, and its others stay strangers (`d563295`, `f4f8117`). An eavesdropper can so cut a phone's connection
-to 10 s, which costs a handshake. **Whoever has ten thousand passes can still do it,** as the account service can. That is the [careful flood](../docs/architecture.md#floods).
+to 10 s, which costs a handshake. **Whoever has ten thousand passes can still do it,** as the account service can. That is the [careful flood](../crates/gateway/README.md#floods).
 
 **3. A host could draw on an operator's terminal, through a signed report.** The tools filter what a host says, but printed whatever a box had signed. A box signs why it has halted,
 and that may name a file. We gave a box's folder a name with escape codes and a false instruction, and moved it away. `fleet status` printed both, and `reopen` prints the same field.

@@ -50,7 +50,7 @@ code:** a cold try takes half as long as by HTTPS, and a fifth of the gateway's 
 |---|---|---|
 | A killed site's phones waited 460 ms for as long as it was dead. | Linux refuses at most 1,000 datagrams a second, so most phones heard nothing. | A refused TCP connection moves the datagrams on (`3c9284e`). |
 | That changed little: 418 and 458. | The site had eight gateways, and each phone found all eight dead. Our model had two. | A phone leaves after three (`f11f4ac`). It is 313 to 320 for everyone, and about 445 for that site's own phones, which was not traced. |
-| Prepared HTTPS took 1,390 ms on the poor link, all of it in the busiest site. | Its five gateways ran short of CPU and of their 20,000 open files. A prepared phone holds two connections for 3 s. | We gave that site eight. [gateway.md](../docs/architecture.md#the-gateway) says how to size one. |
+| Prepared HTTPS took 1,390 ms on the poor link, all of it in the busiest site. | Its five gateways ran short of CPU and of their 20,000 open files. A prepared phone holds two connections for 3 s. | We gave that site eight. [The manual](../docs/architecture.md#the-gateway) says how to size one. |
 | Honest calls were refused in a burst while boxes had room, and all gateways of a site that had lost its boxes chose the same distant one. | | Mended in `db37f0a`. A site's boxes killed went from 380 and 454 to 311. |
 | Planned restarts took 309, and 22 boxes gone 531. | [Handovers and idle links](short-pauses.md). | 169 and 248. |
 | After a majority returned, one leader queued 44 copies of its backlog. | [The same entry](short-pauses.md#the-crowd-after-an-outage). | Bounded. |

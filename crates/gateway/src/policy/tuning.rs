@@ -1,4 +1,4 @@
-//! Every number of the policy. `docs/architecture.md` explains how they work together.
+//! Every number of the policy. The crate's README explains how they work together.
 
 use std::time::Duration;
 
