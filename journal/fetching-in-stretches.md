@@ -14,7 +14,7 @@ a block on the disk vouches for its records, which is also what makes a rebuild 
 
 **Result.** On a busy shared machine, 30 million accounts (4.7 GB) took 16 s over loopback, against 9 s for `cat` and `sync`.
 The vault's thread is the limit, at 345 ns an account, about half of it in the ledger's index.
-[docs/benchmarking.md](../docs/benchmarking.md#large-disks) has the figures from separate machines.
+[The journal](figures-of-0.3.0.md) has the figures from separate machines.
 
 **A bug that measuring found.** A restarted box took 80% of its records from other sites. Their links came up before its
 neighbour's, and it kept any source that had been useful. It now asks its neighbours again after each round.

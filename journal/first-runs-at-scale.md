@@ -1,7 +1,7 @@
 # The first runs at scale
 
 These are earlier measurements. A record then had 144 bytes, a rebuild ran flat out on one thread, and every start replayed the whole ledger.
-[docs/benchmarking.md](../docs/benchmarking.md#large-disks) says how things are now. The script for these runs was `bench/scale/measure.py`, which `06d61c3` still has.
+[bench/README.md](../bench/README.md#large-disks) says how things are now. The script for these runs was `bench/scale/measure.py`, which `06d61c3` still has.
 
 ![Memory, disk, p99, restart and rebuild time by number of accounts](first-runs-at-scale.svg)
 

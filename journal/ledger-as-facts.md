@@ -26,7 +26,7 @@ holds only committed facts. There is therefore one valid ledger file in the flee
 - A restart need not reuse its Raft log, so the prototypes' rules for a reused tail and for disks of other eras fell away.
 
 **The price.** A start replays every fact, rather than mapping a table. Changes of password need a bound for each account.
-Sizes and times are in [docs/benchmarking.md](../docs/benchmarking.md#large-disks).
+Sizes and times are in [the figures of 0.3.0](figures-of-0.3.0.md).
 
 **Wrong guesses.** We first meant to erase a slot whenever a fetched fact freed it. After a power cut every box would then
 have wiped the slot's next record, which was already on the disk, and all at once. Fetched facts now leave freed slots to

@@ -29,4 +29,4 @@ for each direction. The machine was shared and overloaded, with a load of 70 to 
 | going back | 0 of 96,089 | none | 1.9 to 3.4 s | 350 ms |
 
 The first attempt needed no change to the box. CI runs it on five boxes. With 600 million accounts each box of the way
-back is [a whole rebuild](../docs/benchmarking.md#large-disks), which has not been tried in this procedure.
+back is [a whole rebuild](../bench/README.md#large-disks), which has not been tried in this procedure.

@@ -39,7 +39,7 @@ To shut him out, the chips would have to forget a key for each erased record, or
 ## W12: scale
 
 This is a limit of the evidence, and no known fault. The brief's load was served on 45 machines, from a ledger of 600 million accounts of which 20 million had records. A try reads one slot at a known offset, however many there are.
-But no run had all 600 million records, so **the full size is not shown**, and only such a run can show it. The targets that were [missed](../docs/benchmarking.md#large-disks) are this project's own. The promises set no figure for the wait, and ask that it be reported.
+But no run had all 600 million records, so **the full size is not shown**, and only such a run can show it. The targets that were [missed](../bench/README.md#large-disks) are this project's own. The promises set no figure for the wait, and ask that it be reported.
 
 ## W16: a change of voters that sticks
 
