@@ -59,7 +59,7 @@ impl From<uniffi::UnexpectedUniFFICallbackError> for CallbackError {
 #[derive(uniffi::Record)]
 pub struct Setback {
     pub next: Next,
-    /// `docs/backup.md` lists them. They never change, but more may come.
+    /// `docs/apps.md` lists them. They never change, but more may come.
     pub code: String,
     /// In English.
     pub reason: String,

@@ -18,7 +18,7 @@ export type Setback = {
    * - `failed`: offer the same call again, later.
    */
   result: "retype" | "restore" | "set_password" | "locked" | "failed";
-  /** docs/backup.md lists them. They never change, but more may come. */
+  /** docs/apps.md lists them. They never change, but more may come. */
   code: string;
   /** In English. */
   reason: string;

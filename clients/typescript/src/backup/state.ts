@@ -1,4 +1,4 @@
-// All that a `Backup` stores, as one item of JSON. Every library writes the same: see docs/backup.md.
+// All that a `Backup` stores, as one item of JSON. Every library writes the same: see docs/protocol.md.
 
 import type { Present } from "../account.js";
 import { isValidCost } from "../protocol/fleet.js";

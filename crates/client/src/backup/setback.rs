@@ -7,7 +7,7 @@ use crate::{Outcome, Weakness};
 #[error("{reason}")]
 pub struct Setback {
     pub next: Next,
-    /// `docs/backup.md` lists them. They never change, but more may come.
+    /// `docs/apps.md` lists them. They never change, but more may come.
     pub code: &'static str,
     pub reason: String,
     /// After a wrong password.

@@ -1,4 +1,4 @@
-//! All that a `Backup` stores, as one item of JSON. Every library writes the same: see `docs/backup.md`.
+//! All that a `Backup` stores, as one item of JSON. Every library writes the same: see `docs/protocol.md`.
 
 use std::io;
 use std::sync::Arc;
