@@ -16,3 +16,15 @@ The fleet test of an insider took a spent allowance for final, and failed now an
 
 **Review.** An independent review read whether a try's last charge can be refunded as a copy's, and found no way. It found the simulator's new rule as strict as the old.
 Another found the insider's test stricter than before. Its wait has one more condition, verdicts are counted all through it, and its deadline and every assertion are the same.
+
+## Tags bring it back
+
+**Open.** An independent review found this bug.
+
+**How it shows.** A caller sends one wrong password to every lane at once, each time with a new share and all from [one anchor](../one-anchor.md). That is one guess of the account's, and five of the allowance's. So an account can again take 40, and the allowance can be spent on purpose with a quarter as many accounts. No count is wrong, and nobody guesses faster.
+
+**Cause.** The refund goes by the tallies' ids. A hold that is tallied by its tag has an id that no tally has.
+
+**Why it is not mended.** A box could propose a refund for each such hold that it pardons, replaces or forgets. But a refund names only an id, and a host can have it commit again. The same share can then be sent with another offset, get a tally of its own, and lose that charge too. That would make lockouts cheaper, which is worse. It takes a refund that names the tag, and charges that are kept by it.
+
+**Test.** `a_typo_that_every_lane_holds_at_once_stays_charged_to_the_allowance_once` in `crates/kernel/src/calls/requests/tests/retyping.rs`, which is expected to fail.

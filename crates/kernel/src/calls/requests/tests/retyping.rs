@@ -3,6 +3,7 @@
 use super::*;
 use crate::base::encode;
 use crate::base::tuning::MAX_BATCH_BYTES;
+use crate::governance::budget::Budget;
 use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::ledger::command::{Forget, Rewrite, Successor};
 use crate::ledger::record::Sealed;
@@ -73,6 +74,19 @@ fn a_typo_that_every_lane_holds_at_once_is_one_guess_and_leaves_all_the_others()
         assert_eq!(bench.says(trying(RIGHT)), "Locked");
         bench.tidy_up();
     }
+}
+
+/// See `journal/bugs/charged-five-times.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_typo_that_every_lane_holds_at_once_stays_charged_to_the_allowance_once() {
+    let mut bench = Bench::with_tags_after(0);
+    bench.hold_one_typo_everywhere();
+    bench.tidy_up();
+    assert_eq!(bench.head().guesses_left(), 9);
+    let spent = |log: &Replica| log.ledger.standing.totals.spent[Budget::Allowance as usize];
+    let spent: u64 = bench.logs.iter().map(spent).sum();
+    assert_eq!(spent, 1, "known issue");
 }
 
 #[test]
