@@ -9,7 +9,7 @@
 3. **A write is noted before it leaves.** While a new password is `unfinished`, none is tried. Any write that succeeds ends all earlier ones, since each names the version that it replaces.
 4. **A key is said to be in force, or a password right, only while the account has the version that showed it.**
 
-[The stored state](../docs/apps.md#for-those-who-write-a-library) is one item, so each step is one atomic write.
+[The stored state](../docs/protocol.md#12-what-a-backup-stores) is one item, so each step is one atomic write.
 
 | call | stores | then sends | then stores |
 |---|---|---|---|
