@@ -28,6 +28,6 @@
 - Against a flood with a fixed set of tokens, being newer wins a third of the turns, and being less used another. An overheard call is served two or three times in each site, and again once the box has forgotten it, after five minutes or a million other passes.
 - Someone with the seed gets his own release approved by a TPM only if he also has the keys of a quorum of the last custodians that it has heard of.
 - The point that a box multiplies is blinded. But a right guesser knows the result, and could look for it in the power draw, even after a lockout.
-- A try is charged to the allowance once, however many logs got a copy. Tries avoid a log that has spent half its part, so the five refill as one, at 23,000 guesses a second. The last third of a log's part is a reserve for its own accounts, and each wrong guess closes a fifth of that to the account, so only first guesses can spend it all. A quarter of each refill is open to every account. The time for a refund shrinks above 1,500 wrong tries a second in one log, and after its first refill a log refunds no faster than it refills.
+- A try is charged to the allowance once, however many logs got a copy, but tries of one typo at one moment are [each charged](bugs/charged-five-times.md#tags-bring-it-back). Tries avoid a log that has spent half its part, so the five refill as one, at 23,000 guesses a second. The last third of a log's part is a reserve for its own accounts, and each wrong guess closes a fifth of that to the account, so only first guesses can spend it all. A quarter of each refill is open to every account. The time for a refund shrinks above 1,500 wrong tries a second in one log, and after its first refill a log refunds no faster than it refills.
 - A box with an old or empty disk does not know that custodians are retired. So with the hosts of a majority, who could close the vault anyway, they can take boxes out of their era and use up eras. A box that is over 1,024 eras ahead needs a new chip. They cannot get the secrets for a blank chip: only a box that serves gives those, or the founder before the first opening.
 - A box that hears no majority agree on the time denies nobody. It serves only tokens that are valid both by its own clock and by one that has kept the last agreed time, or else by the median.
