@@ -8,7 +8,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [An erased or changed record was still served](erased-record-is-still-served.md) \*
 - [A ticket outlived a rollback](ticket-outlives-a-rollback.md)
 - [An app that had seen an undone version was refused until it restarted](app-outlives-a-rollback.md)
-- [A change of password can bring back a key that a rollback undid](change-outlives-a-rollback.md) \*
+- [A change of password could bring back a key that a rollback undid](change-outlives-a-rollback.md)
 - [An upgraded fleet went on serving in format 5](upgraded-fleet-stays-in-format-5.md) \*
 - [A restart of an upgraded fleet lost the feed's events](restart-loses-the-events-since-the-switch.md)
 - [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md) \*

@@ -17,6 +17,6 @@
 | a voucher | the key and a version | [open](vouchers-outlive-a-rollback.md) |
 | a receipt, a write in doubt | the write's random id, and versions | The fleet is asked by id, so an undone write is never `changed`. |
 | a reset secret | the record's own check | Sound, once tickets are. This and the last are in `no_ticket_receipt_or_reset_secret_passes_for_another_record_of_its_version`. |
-| the key between the halves of a change of password | a version | [open](change-outlives-a-rollback.md) |
+| the key between the halves of a change of password | a version | [mended](change-outlives-a-rollback.md) |
 | a feed cursor | term and index | Each opening begins at a random term, so it hears of a gap: `so_does_one_from_another_opening_of_the_same_era`. |
 | an order, a statement | era and serial | By reading: a TPM undoes neither. Restored stand-ins do, which is [their limit](restored-stand-in.md). |

@@ -17,6 +17,8 @@ export type Try = {
   aim: Aim;
   /** The key in `aim` was read from this version of the record, and must not overwrite a later one. */
   onlyFrom?: number;
+  /** This ticket's record holds that key. A rollback hands out versions again, so another's may not. */
+  keyIsIn?: Ticket;
 };
 
 /** An attempt's state once a `Finish` has left. A gateway may deliver any copy at any time, whatever it has said. */
@@ -84,11 +86,13 @@ export class Attempt {
     if (opened.kind !== "exchange") throw new TypeError("a try needs a ticket with an exchange");
     if (this.isOutdatedBy(opened)) throw new Stop("overtaken");
     const proved = fromTrueFleet(() => deed.exchange.prove(opened.share));
-    const aim: Aim = this.kind === "recover" && sent ? { kind: "recover_again" } : deed.aim;
+    let aim: Aim = this.kind === "recover" && sent ? { kind: "recover_again" } : deed.aim;
+    // It first reads the key again. It does so with its own `x`, and so is no further guess.
+    if (this.kind === "password" && opened.ticket !== deed.keyIsIn) aim = { kind: "recover" };
     const [share, proof] = [deed.exchange.share, proved.proof];
     const tried = { account, share, proof, aim, earlier };
     const [finish, anchor] = [sealFinish(opened.ticket, { kind: "try", ...tried }), anchorOf?.()];
-    if (!anchor) return { ...counts, finish, proved };
+    if (!anchor) return { ...counts, finish, ticket: opened.ticket, proved };
     const offset = deed.exchange.offsetFrom(anchor);
     const anchored = sealFinish(opened.ticket, { kind: "anchored_try", ...tried, offset });
     return { ...counts, finish: anchored, anchor, unanchored: finish, ticket: opened.ticket, proved };

@@ -107,16 +107,23 @@ export class Run {
       if (ending.result === "dead") {
         [attempt, this.#isRepeat] = [undefined, false];
       } else if (ending.result === "key" && request.withKey) {
-        try {
-          passwords.current = (attempt.deed as Try).password;
-          await passwords.stretchNew();
-          [attempt, this.#finishes] = [request.withKey(passwords, ending.key, attempt.sent!.last), 0];
-        } finally {
-          ending.key.fill(0);
-        }
+        attempt = await this.#rewrap(attempt, ending.key);
       } else {
         return ending;
       }
+    }
+  }
+
+  /** The second half of a change of password, for the key that this attempt has just read. */
+  async #rewrap({ deed, sent }: Attempt, key: Uint8Array): Promise<Attempt> {
+    try {
+      this.passwords.current = (deed as Try).password;
+      await this.passwords.stretchNew();
+      const next = this.request.withKey!(this.passwords, key, sent!.last);
+      [(next.deed as Try).keyIsIn, this.#finishes] = [sent!.ticket, 0];
+      return next;
+    } finally {
+      key.fill(0);
     }
   }
 
@@ -140,6 +147,14 @@ export class Run {
         continue;
       }
       const ending = await this.#read(attempt, sent, answer);
+      if (ending?.result === "key" && attempt.kind === "password") {
+        // If the key is another, a rollback has ended every ticket under which the earlier one left.
+        const { aim, keyIsIn } = (await this.#rewrap(attempt, ending.key)).deed as Try;
+        Object.assign(deed, { aim, keyIsIn });
+        // That was no lag.
+        agains--;
+        continue;
+      }
       if (ending) return ending;
       tickets.drop();
       if (answer.kind === "exchange" && answer.version > sent.last) {
@@ -147,7 +162,8 @@ export class Run {
         if (deed.kind !== "try") continue;
         // To a try, the next ticket says all that a recall would.
         sent.first = answer.version;
-        if (answer.isSameKey) deed.onlyFrom &&= answer.version;
+        if (answer.isSameKey && deed.onlyFrom)
+          [deed.onlyFrom, deed.keyIsIn] = [answer.version, answer.ticket];
         if (attempt.isOutdatedBy(answer)) return this.#bury(attempt, answer.version);
       } else if (agains > 0) await tickets.waitOutLag(agains - 1, this.call);
     }
@@ -242,7 +258,7 @@ export class Run {
     const [{ session }, { kind, name }, isTry] = [this, attempt, attempt.deed.kind === "try"];
     switch (answer.kind) {
       case "key": {
-        if (kind !== "recover") return undefined;
+        if (kind !== "recover" && kind !== "password") return undefined;
         const key = fromTrueFleet(() => sent.proved!.openParcel(answer.proof, answer.parcel));
         session.memory.unrefunded = [];
         // The app now sees which key is in force, and such a bookmark has no more to say.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Account, Outcome } from "../src/index.js";
-import { ANSWER, COST, FakeFleet, type Heard } from "./fake-fleet.js";
+import { ANSWER, COST, FakeFleet, HINT, type Heard } from "./fake-fleet.js";
 import { RECOVER_AGAIN, Vault, isWritingTry } from "./vault.js";
 
 const [OLD, NEW, RIVALS] = ["plum-tree-41", "pear-orchard-77", "quince-hedge-7"];
@@ -38,6 +38,44 @@ test("a change of password goes on as if it had begun after its rival", async ()
   assert.deepEqual([lost.result, lost.vault.guessesLeft], ["wrong", 9]);
   const rekeyed = await race(change, (vault, earlier) => earlier === 1 && vault.store(OLD, NEW_KEY));
   assert.deepEqual([rekeyed.result, rekeyed.vault.keyUnder(NEW)], ["changed", NEW_KEY]);
+});
+
+// See journal/bugs/change-outlives-a-rollback.md.
+test("a change of password does not bring back a key whose version a rollback has handed out again", async () => {
+  for (const [password, result, inForce, guessesLeft] of [
+    [OLD, "changed", NEW, 10],
+    [RIVALS, "wrong", RIVALS, 9],
+  ] as const) {
+    const { vault, ...seen } = await race(change, (vault, earlier) => {
+      if (earlier === 1) Object.assign(vault, { era: 1, version: 0 }).store(password, NEW_KEY);
+    });
+    assert.deepEqual(
+      [seen.result, vault.keyUnder(inForce), vault.guessesLeft],
+      [result, NEW_KEY, guessesLeft],
+    );
+  }
+});
+
+test("nor does its repeat", async () => {
+  const vault = new Vault().store(OLD, KEY);
+  const fleet = new FakeFleet([
+    (heard) => (isWritingTry(heard) && vault.era === 0 ? HINT.working : vault.serve(heard)),
+  ]);
+  const account = fleet.account();
+  assert.equal((await fleet.run(change(account))).result, "unknown");
+  Object.assign(vault, { era: 1, version: 0 }).store(OLD, NEW_KEY);
+  const { result } = await fleet.run(change(account));
+  assert.deepEqual([result, vault.keyUnder(NEW), vault.guessesLeft], ["changed", NEW_KEY, 10]);
+});
+
+test("a change that lands while its key is read again is reported, and costs no guess", async () => {
+  let withheld: Heard;
+  const { result, vault } = await race(change, (vault, earlier, heard) => {
+    if (earlier === 2) vault.serve(withheld);
+    withheld = heard;
+    return earlier === 1 && ANSWER.again;
+  });
+  assert.deepEqual([result, vault.keyUnder(NEW), vault.version, vault.guessesLeft], ["changed", KEY, 2, 10]);
 });
 
 test("a write that loses the last version to a rival is invalid, unless it made that version", async () => {

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_client::{Account, BackupKey, Outcome};
 use hushvault_lab::local::{Image, LocalBox};
+use tokio::sync::Notify;
 
 use crate::chips::Copied;
 use crate::rig::*;
@@ -104,4 +105,35 @@ async fn no_ticket_receipt_or_reset_secret_passes_for_another_record_of_its_vers
     let resumed = phone(&rig).resume(&receipt).await;
     assert!(matches!(resumed, Outcome::Refused { .. }), "{resumed}");
     assert_recovers(&mut recovering, 3).await;
+}
+
+/// Abandons a change of password as its second half leaves.
+async fn begin_a_change(rig: &Rig) -> Account {
+    let (mut phone, leaves) = (phone(rig), Arc::new(Notify::new()));
+    let saved = leaves.clone();
+    phone.on_receipt(move |_| saved.notify_one());
+    tokio::select! {
+        biased;
+        () = leaves.notified() => {}
+        outcome = phone.change_password(typed(0), typed(1)) => panic!("{outcome}"),
+    }
+    phone
+}
+
+/// See journal/bugs/change-outlives-a-rollback.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_change_of_password_does_not_bring_back_an_undone_key() {
+    let (rig, before) = with_a_key().await;
+    replace_the_key(&mut phone(&rig), 2).await;
+    let mut changing = begin_a_change(&rig).await;
+
+    before.put_back(&rig).await;
+    replace_the_key(&mut phone(&rig), 3).await;
+    let repeated = changing.change_password(typed(0), typed(1)).await;
+    assert_eq!(repeated.name(), "changed", "{repeated}");
+    assert_eq!(
+        phone(&rig).recover(typed(1)).await.to_json(),
+        with(key_answer(0, 10), "key", hex::encode([3; 32]))
+    );
 }

@@ -135,14 +135,23 @@ impl Attempt {
     }
 
     /// `None` if the box's share is no valid point, or a try has no record.
+    ///
+    /// A rollback hands out versions again. So unless the record is known to hold this try's key, the second half of a
+    /// change of password only reads the key again. It does so with its own `x`, and so is no further guess.
     pub fn finish(
         &self,
         binding: &Binding,
         record: Option<Record>,
+        holds_key_of: Option<Share>,
         earlier: &[Share],
     ) -> Option<(Finish, Option<ClientExchange>)> {
         Some(match &self.deed {
-            Deed::Try { typed, aim, .. } => {
+            Deed::Try {
+                typed,
+                aim,
+                only_from,
+                ..
+            } => {
                 let (exchange, proof) = typed.prove(binding, &record?.share).ok()?;
                 let (account, share) = (binding.account.clone(), typed.share());
                 let body = wire::Try {
@@ -150,6 +159,7 @@ impl Attempt {
                     share,
                     proof,
                     aim: match aim {
+                        _ if only_from.is_some() && holds_key_of != Some(share) => Aim::Recover,
                         Aim::Recover if self.unsettled > 0 => Aim::RecoverAgain,
                         aim => aim.clone(),
                     },

@@ -315,11 +315,12 @@ impl Operation {
         binding: &Binding,
         turn: &mut Turn,
     ) -> Deed {
-        self.a_try(
-            Aim::Change(self.record(Field::New, key, binding)),
-            Some(read_from),
-            turn,
-        )
+        self.a_try(self.keeping(key, binding), Some(read_from), turn)
+    }
+
+    /// The aim of that half.
+    pub fn keeping(&self, key: &BackupKey, binding: &Binding) -> Aim {
+        Aim::Change(self.record(Field::New, key, binding))
     }
 
     fn a_try(&self, aim: Aim, only_from: Option<Version>, turn: &mut Turn) -> Deed {

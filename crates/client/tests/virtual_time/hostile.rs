@@ -470,7 +470,6 @@ fn a_change_of_password_never_puts_an_outdated_key_over_a_newer_record() {
 
 /// See journal/bugs/change-outlives-a-rollback.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn nor_does_it_if_a_rollback_gives_that_record_the_same_version() {
     let mut world = World::usual();
     world.conduct = at_finish(|vault, call, earlier| {
@@ -482,8 +481,44 @@ fn nor_does_it_if_a_rollback_gives_that_record_the_same_version() {
         Some(reply)
     });
     assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
-    let key = key_of(world.recover("quince-hedge-7"));
-    assert_eq!(key, [6; 32], "known issue: the undone key is back");
+    deliver_everything(&mut world);
+    assert_eq!(key_of(world.recover("quince-hedge-7")), [6; 32]);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn nor_does_its_repeat_which_costs_one_guess_only_if_that_record_has_another_password() {
+    for (password, result, wrong) in [(PASSWORD, "changed", 0), ("medlar-row-9", "wrong", 1)] {
+        let mut world = World::usual();
+        world.conduct =
+            at_finish(|vault, call, earlier| (earlier == 0).then(|| vault.serve(call).1));
+        assert_eq!(world.call(change_to("quince-hedge-7")).name(), "unknown");
+        (world.vault.era, world.vault.version) = (1, 0);
+        (world.vault).write(Some(record(password, Stretching::CHEAP, [6; 32])));
+        world.conduct = honest();
+        assert_eq!(world.call(change_to("quince-hedge-7")).name(), result);
+        deliver_everything(&mut world);
+        let in_force = ["quince-hedge-7", password][wrong];
+        assert_eq!(key_of(world.recover(in_force)), [6; 32]);
+        assert_eq!(world.vault.wrong.len(), wrong);
+    }
+}
+
+#[test]
+fn a_change_that_lands_while_its_key_is_read_again_is_reported_and_costs_no_guess() {
+    let (mut world, mut withheld) = (World::usual(), Vec::new());
+    world.conduct = at_finish(move |vault, call, earlier| {
+        match earlier {
+            1 => (withheld, vault.say) = (call.to_vec(), Some(Answer::Again)),
+            2 => drop(vault.serve(&withheld)),
+            _ => {}
+        }
+        Some(vault.serve(call).1)
+    });
+    assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
+    deliver_everything(&mut world);
+    assert_eq!(key_of(world.recover("quince-hedge-7")), KEY);
+    assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 0));
 }
 
 #[test]

@@ -143,7 +143,9 @@ impl State {
             return Some(ending);
         }
         let attempt = self.running.as_mut()?.attempt.as_mut()?;
-        let record = (self.ticket.as_ref()?.record).filter(|it| it.version > attempt.last)?;
+        let held = self.ticket.as_mut()?;
+        held.holds_key_of = attempt.share().filter(|_| is_same_key);
+        let record = held.record.filter(|it| it.version > attempt.last)?;
         if is_same_key {
             attempt.carry_key_to(record.version);
         }
@@ -254,7 +256,8 @@ impl State {
             (
                 Deed::Try {
                     typed,
-                    aim: Aim::Recover,
+                    aim,
+                    only_from,
                     ..
                 },
                 Answer::Key {
@@ -262,7 +265,7 @@ impl State {
                     parcel,
                     guesses_left,
                 },
-            ) => {
+            ) if matches!(aim, Aim::Recover) || only_from.is_some() => {
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
                 let Some(key) = wrapped.and_then(|wrapped| typed.password().unwrap(&wrapped).ok())
                 else {
@@ -270,7 +273,8 @@ impl State {
                     return Some(self.fail(Obstacle::FalseFleet));
                 };
                 self.memory.unrefunded.clear();
-                let version = self.ticket.as_ref()?.record?.version;
+                let held = self.ticket.as_mut()?;
+                let version = held.record?.version;
                 if running.operation.goal != Goal::ChangePassword {
                     // The app sees which key is in force, and that is all that such a bookmark could tell it.
                     let bookmark = self.memory.bookmark();
@@ -280,8 +284,15 @@ impl State {
                     }
                     return self.settle(Outcome::Key { key, guesses_left });
                 }
-                let rewrap = running.operation.rewrap(&key, version, &self.binding, turn);
-                (running.attempt, running.retries.finishes) = (Some(Attempt::new(rewrap)), 0);
+                if only_from.is_some() {
+                    // If the key is another, a rollback has ended every ticket under which the earlier one left.
+                    *aim = running.operation.keeping(&key, &self.binding);
+                } else {
+                    let rewrap = running.operation.rewrap(&key, version, &self.binding, turn);
+                    running.attempt = Some(Attempt::new(rewrap));
+                }
+                held.holds_key_of = running.attempt.as_ref()?.share();
+                running.retries.finishes = 0;
                 None
             }
             (Deed::Try { .. }, Answer::Wrong { guesses_left }) => {
@@ -396,6 +407,7 @@ impl State {
             record,
             since: turn.now,
             takes_no_anchor: false,
+            holds_key_of: None,
         });
         None
     }

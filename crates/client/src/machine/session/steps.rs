@@ -199,7 +199,8 @@ impl State {
             running.retries.reopen_at.get_or_insert(turn.now);
             return None;
         }
-        let finish = attempt.finish(&self.binding, held.record, &self.memory.unrefunded);
+        let earlier = &self.memory.unrefunded;
+        let finish = attempt.finish(&self.binding, held.record, held.holds_key_of, earlier);
         let Some((finish, exchange)) = finish else {
             self.ticket = None;
             return Some(self.fail(Obstacle::FalseFleet));
