@@ -34,6 +34,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A release was called retired though a TPM with the secrets still unsealed for it](retirement-skips-a-coming-seat.md)
 - [A box with damaged blocks never read its segments](reload-skips-the-check.md)
 - [The scrub never read a block's parity](scrub-skips-the-parity.md)
+- [Mending a block's parity kept a full disk full](parity-holds-up-the-removals.md)
 - [A reply with no bytes proved that a record was on no box](denials-make-a-box-whole.md)
 - [A shrink removed every box that had the records](shrink-drops-the-copies.md)
 - [A chip was retired on the vote of a box that had just died](chip-retired-beside-a-dying-box.md)

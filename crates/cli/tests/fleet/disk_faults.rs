@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hushvault_kernel::Stall;
 use hushvault_kernel::governance::Charter;
+use hushvault_kernel::segments::Name;
 use hushvault_lab::local::DiskCall::{self, List, Open, Read, Remove, Sync, Write};
 use hushvault_lab::local::{DiskFault, Hosts, LocalBox, LocalFleet, Options};
 use rustix::io::Errno;
@@ -243,6 +244,28 @@ async fn a_vault_reopens_though_no_box_could_read_its_disk_at_its_start() {
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_box_that_waits_for_room_removes_the_files_that_it_no_longer_needs() {
+    makes_room_after(empty_the_chain_of_log_0).await;
+}
+
+/// The newest block is lost, so the others must be checked before any file can go.
+/// See `journal/bugs/parity-holds-up-the-removals.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn parity_that_is_cut_short_keeps_no_full_disk_from_making_room() {
+    makes_room_after(|one| {
+        let mut blocks = files_named(one, "block-0-");
+        blocks.sort_by_key(|it| Name::parse(it.file_name()?.to_str()?).map(|it| it.cut));
+        std::fs::write(blocks.pop().unwrap(), "").unwrap();
+        assert!(!blocks.is_empty());
+        for block in blocks {
+            let bytes = std::fs::read(&block).unwrap();
+            std::fs::write(block, &bytes[..bytes.len() - 1]).unwrap();
+        }
+    })
+    .await;
+}
+
+async fn makes_room_after(damage: impl Fn(&LocalBox)) {
     let rig = used_fleet().await;
     let one = &rig.boxes()[4];
     let segments = || files_named(one, "segment-0-");
@@ -256,7 +279,7 @@ async fn a_box_that_waits_for_room_removes_the_files_that_it_no_longer_needs() {
     eventually("they are replaced", are_gone).await;
 
     set(one, lasting(Write, Errno::NOSPC));
-    empty_the_chain_of_log_0(one);
+    damage(one);
     eventually("log 0's store waits for room", async || {
         let is_log_0s = |line: &&str| ["/block-0", "/doubt-0"].iter().any(|it| line.contains(it));
         (one.log().lines().filter(is_log_0s)).any(|it| it.contains("waiting for room"))

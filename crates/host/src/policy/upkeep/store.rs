@@ -123,7 +123,9 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
         }
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
         Task::Finish(name) => return Ok(Done::Finished(store.finish(name)?.into())),
-        Task::Scrub { name, .. } => return Ok(Done::Scrubbed(store.scrub(name)?.into())),
+        Task::Scrub { name, is_urgent } => {
+            return Ok(Done::Scrubbed(store.scrub(name, is_urgent)?.into()));
+        }
         Task::List => {
             let (mut own, mut is_marked) = (BTreeMap::new(), false);
             for part in disk.list_in_parts() {

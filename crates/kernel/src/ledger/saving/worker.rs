@@ -261,10 +261,10 @@ impl<D: Disk> StoreWorker<D> {
     }
 
     /// A survey, after which a first page that the disk cannot read is written anew. No peer can take the file without.
-    /// So is a block's parity, if that is spoiled.
-    pub fn scrub(&mut self, name: Name) -> io::Result<Survey> {
+    /// So is a block's spoiled parity, unless it is urgent: that write may wait for room, which the check must help to make.
+    pub fn scrub(&mut self, name: Name, is_urgent: bool) -> io::Result<Survey> {
         let survey = self.survey(name);
-        if let Some(Content::Block(opened)) = &survey.content {
+        if !is_urgent && let Some(Content::Block(opened)) = &survey.content {
             opened.block.mend_parity(&mut self.disk, &self.keys)?;
         }
         if survey.finding != Finding::Failed || name.partition.is_none() {

@@ -452,8 +452,12 @@ fn the_scrub_writes_a_blocks_spoiled_parity_again() {
         let file = copy.worker.disk.file(&name.to_string());
         let sound = file.clone();
         file[(name.size as usize).next_multiple_of(PAGE)..].fill(7);
-        assert!(copy.worker.scrub(name).unwrap().damaged_pages().is_empty());
-        assert!(*copy.worker.disk.file(&name.to_string()) == sound);
+        for is_urgent in [true, false] {
+            let survey = copy.worker.scrub(name, is_urgent).unwrap();
+            assert!(survey.damaged_pages().is_empty());
+            let is_mended = *copy.worker.disk.file(&name.to_string()) == sound;
+            assert_eq!(is_mended, !is_urgent);
+        }
     }
 }
 

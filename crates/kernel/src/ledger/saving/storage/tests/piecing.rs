@@ -86,7 +86,7 @@ fn a_first_page_that_cannot_be_read_is_written_anew() {
     let [_, mut copy] = two_boxes();
     let name = copy.files().segments(Partition::ALL)[0].name();
     let disk = FailingDisk::with_bad_sectors(copy.worker.disk, 0);
-    let survey = StoreWorker::new(disk, copy.keys).scrub(name).unwrap();
+    let survey = StoreWorker::new(disk, copy.keys).scrub(name, true).unwrap();
     assert!(survey.damaged_pages().is_empty());
 }
 
