@@ -132,6 +132,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## Clients
 
+- [In a page, a new account brought a spent anchor back](page-revives-an-anchor.md)
 - [In the example services, one person's name could pass for another's](a-name-passes-for-another.md)
 - [A second run of a list deleted the key of a number's next owner](second-run-deletes-the-next-owner.md)
 - [A run of deletions ended in success, and had not deleted everyone](deletions-succeed-undone.md)

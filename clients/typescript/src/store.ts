@@ -51,11 +51,7 @@ type Lagging = {
 };
 
 export type Items = Pick<Storage, "getItem" | "setItem" | "removeItem"> &
-  Partial<Lagging> & {
-    keys(): string[];
-    /** As `getItem`, but with what other tabs have changed since the last `fetch`. */
-    peek?: Storage["getItem"];
-  };
+  Partial<Lagging> & { keys(): string[] };
 
 export const itemsOf = (storage: Storage): Items => ({
   keys: () => Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? ""),
@@ -129,7 +125,7 @@ export const storeIn = (storage: Items, spare?: () => Storage | undefined): Stor
       const stored = storage.getItem(ANCHOR + name)?.slice(0, 2 * anchor.length);
       storage.setItem(ANCHOR + name, (stored ?? bytesToHex(anchor)) + bytesToHex(mark));
     },
-    read: (name) => hexToBytes(storage.peek?.(ANCHOR + name) ?? storage.getItem(ANCHOR + name) ?? ""),
+    read: (name) => hexToBytes(storage.getItem(ANCHOR + name) ?? ""),
     remove: (name) => storage.removeItem(ANCHOR + name),
   },
   addNote: (note) => storage.setItem(NOTED + note, ""),

@@ -28,6 +28,8 @@ export function durable(storage: Storage): Items | undefined {
   const local = itemsOf(storage);
   /** As of the last `fetch`, with the changes since. */
   let copies = new Map<string, string>();
+  /** What `localStorage` had then. If it has something else now, another account or tab has changed that item. */
+  let seen = new Map<string, string | null>();
   /** Those that are not on the disk yet. They go in one transaction, so no receipt goes before its successor is there. */
   const changes = new Map<string, string | null>();
 
@@ -44,9 +46,11 @@ export function durable(storage: Storage): Items | undefined {
   }
 
   async function read(): Promise<void> {
+    const before = new Map(local.keys().map((key) => [key, local.getItem(key)]));
     const [keys, values] = await transact("readonly", (it) => [it.getAllKeys(), it.getAll()] as const);
     copies = new Map(keys.result.map((key, at) => [key as string, String(values.result[at])]));
-    for (const found of local.keys()) {
+    seen = before;
+    for (const found of [...before.keys(), ...local.keys()]) {
       const key = found.startsWith(CHANGED) ? found.slice(CHANGED.length) : found;
       // Release 0.3.0 made no copies.
       if (key.startsWith(OURS) && (key !== found || !copies.has(key))) changes.set(key, local.getItem(key));
@@ -56,17 +60,20 @@ export function durable(storage: Storage): Items | undefined {
 
   function change(key: string, value: string | null): void {
     changes.set(key, value);
+    seen.set(key, value);
     succeeds(() => local.setItem(CHANGED + key, ""));
     inTurn(write).catch(() => {}); // The next write tries again.
   }
 
-  const getItem = (key: string) =>
-    changes.has(key) ? changes.get(key)! : (copies.get(key) ?? local.getItem(key));
+  function getItem(key: string): string | null {
+    const now = local.getItem(key);
+    if (now !== (seen.get(key) ?? null)) return now;
+    return changes.has(key) ? changes.get(key)! : (copies.get(key) ?? now);
+  }
 
   return {
-    keys: () => [...new Set([...local.keys(), ...copies.keys()])].filter((it) => changes.get(it) !== null),
+    keys: () => [...new Set([...local.keys(), ...copies.keys()])].filter((it) => getItem(it) !== null),
     getItem,
-    peek: local.getItem,
     setItem: (key, value) => (local.setItem(key, value), change(key, value)),
     removeItem: (key) => (local.removeItem(key), change(key, null)),
     fetch: () => inTurn(read),
