@@ -186,6 +186,51 @@ fn the_spare_starts_a_box_whose_tpm_is_in_lockout() {
     stdout_of(host.run("test ! -e etc/hushvault/chip-key"));
 }
 
+/// See `journal/bugs/keep-chips-keeps-a-wrong-key.md`.
+#[test]
+#[ignore = "needs systemd-creds and swtpm"]
+fn a_system_from_an_old_image_gets_the_present_chips_key_and_the_spare_stays() {
+    for has_tpm in [true, false] {
+        let host = Host::new(has_tpm);
+        let earlier = host.provision();
+        stdout_of(host.run(&format!("cp -r etc image && rm {CHIP} ../../a.id")));
+        let (key, spare) = (host.provision(), stdout_of(host.desk("cat a.chip-key")));
+        stdout_of(host.run("rm -r etc && mv image etc"));
+        assert!(host.key() == earlier && earlier != key);
+
+        stdout_of(host.desk("./keep-chips a"));
+        assert_eq!(host.key(), key);
+        assert_eq!(stdout_of(host.desk("cat a.chip-key")), spare);
+    }
+}
+
+#[test]
+#[ignore = "needs systemd-creds and swtpm"]
+fn the_key_of_a_box_that_stays_up_outweighs_the_hash_and_that_of_one_that_fails_does_not() {
+    let host = Host::new(false);
+    let hashed = host.provision();
+    let running = stdout_of(host.run(
+        "mkdir -p run/credentials/hushvault.service && touch crashes
+         head -c 32 /dev/urandom | tee run/credentials/hushvault.service/chip-key | base64",
+    ));
+    stdout_of(host.desk("./keep-chips a"));
+    assert_eq!(host.key(), hashed);
+    stdout_of(host.desk("rm machines/a/crashes && ./keep-chips a"));
+    assert_eq!(host.key(), running);
+}
+
+#[test]
+#[ignore = "needs systemd-creds and swtpm"]
+fn a_spare_with_a_typo_is_refused_and_keeps_no_sound_one_out() {
+    let host = Host::new(false);
+    let key = host.provision();
+    stdout_of(host.run("rm etc/hushvault/chip-key"));
+    stdout_of(host.desk("cp a.chip-key right && sed -i 's/:A/:B/;t;s/:./:A/' a.chip-key"));
+    assert_fails(&host.desk("./keep-chips a"), "no sound spare");
+    stdout_of(host.desk("mv right a.chip-key && ./keep-chips a"));
+    assert_eq!(host.key(), key);
+}
+
 /// `needrestart` evaluates these files, and takes the first pattern that matches a unit's name.
 #[test]
 fn needrestart_is_told_to_leave_the_box_alone_by_the_script_and_by_the_package() {
