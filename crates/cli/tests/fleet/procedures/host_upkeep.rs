@@ -231,6 +231,28 @@ fn a_spare_with_a_typo_is_refused_and_keeps_no_sound_one_out() {
     assert_eq!(host.key(), key);
 }
 
+/// See `journal/bugs/reinstall-costs-a-chip.md`.
+#[test]
+#[ignore = "needs systemd-creds and swtpm"]
+fn a_reinstalled_system_gets_its_box_back_on_the_same_chip() {
+    for has_tpm in [true, false] {
+        let mut host = Host::new(has_tpm);
+        let key = host.provision();
+        stdout_of(host.run(&format!("printf sealed > {CHIP} && rm -r etc usr *.log")));
+        host.boot(2, 2);
+        assert_fails(&host.desk("./provision a"), "--same-chip");
+
+        stdout_of(host.desk("./provision a --same-chip"));
+        assert_eq!(host.key(), key);
+        assert_eq!(stdout_of(host.run(&format!("cat {CHIP}"))), "sealed");
+        stdout_of(host.run(
+            "ls usr/local/bin/hushvault-box etc/hushvault/config.toml && grep 'enable --now' systemctl.log",
+        ));
+        stdout_of(host.run(&format!("rm {CHIP}")));
+        assert_fails(&host.desk("./provision a --same-chip"), "no chip");
+    }
+}
+
 /// `needrestart` evaluates these files, and takes the first pattern that matches a unit's name.
 #[test]
 fn needrestart_is_told_to_leave_the_box_alone_by_the_script_and_by_the_package() {
