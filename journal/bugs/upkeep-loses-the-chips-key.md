@@ -8,4 +8,4 @@
 
 **What is left.** A *waiting* blank chip on a host with no TPM still opens only under the same machine id. `provision --later` checks it, and the runbook does that before it destroys the old chip. None of this has run under a booted systemd.
 
-**Test.** Those in `procedures/host_upkeep.rs`, with the real `systemd-creds`.
+**Test.** Those in `procedures/host_upkeep.rs`, with the real `systemd-creds`. `a_waiting_chip_outlasts_a_new_machine_id_with_no_tpm` is expected to fail.

@@ -253,6 +253,21 @@ fn a_reinstalled_system_gets_its_box_back_on_the_same_chip() {
     }
 }
 
+/// See `journal/bugs/upkeep-loses-the-chips-key.md`.
+#[test]
+#[ignore = "needs systemd-creds and swtpm"]
+#[should_panic(expected = "known issue")]
+fn a_waiting_chip_outlasts_a_new_machine_id_with_no_tpm() {
+    let mut host = Host::new(false);
+    stdout_of(host.desk("./provision a --later"));
+    host.boot(1, 2);
+    let output = host.desk("./provision a");
+    if !output.status.success() {
+        assert_fails(&output, "does not open");
+        panic!("known issue: the waiting chip no longer opens");
+    }
+}
+
 /// `needrestart` evaluates these files, and takes the first pattern that matches a unit's name.
 #[test]
 fn needrestart_is_told_to_leave_the_box_alone_by_the_script_and_by_the_package() {
