@@ -119,6 +119,29 @@ fn a_gateway_is_given_no_files_on_which_it_could_not_start() {
     assert_says(&String::from_utf8_lossy(&output.stderr), "does not stay up");
 }
 
+/// See `journal/bugs/first-certificate-sticks.md`.
+#[test]
+fn a_first_install_with_the_wrong_tls_key_is_mended_by_running_it_again() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let key = desk.machine("g").join("etc/hushvault-gateway/key.pem");
+    let install = step("Gateways", "while read");
+    let output = desk.run(&format!(
+        "echo g > gateways && echo wrong | tee *.pem machines/g/crashes\n{}{install}",
+        step("Gateways", "rand")
+    ));
+    assert_says(&String::from_utf8_lossy(&output.stderr), "does not stay up");
+    let mend = "rm machines/g/crashes && printf right > key.pem";
+    stdout_of(desk.run(&format!("{mend}\n{install}")));
+    assert_eq!(fs::read_to_string(&key).unwrap(), "right");
+
+    // A pair that has served outlasts an upgrade that fails.
+    desk.run(&format!(
+        "echo wrong | tee key.pem machines/g/crashes\n{install}\n{install}"
+    ));
+    assert_eq!(fs::read_to_string(&key).unwrap(), "right");
+}
+
 #[tokio::test]
 async fn no_output_replaces_a_key_a_share_or_another_fleets_file() {
     let rig = Rig::on_files().await;
