@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use hushvault_client::later_file;
 use hushvault_client::transport::System;
+use hushvault_edge::signed_file::SignedFileExt;
 use hushvault_kernel::amendment::{Inheritance, Provision};
 use hushvault_kernel::edition::Edition;
 use hushvault_kernel::governance::PublicKey;
@@ -17,8 +18,9 @@ use hushvault_ops::ceremony::{KeyFile, OrderFile, Submitted, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::moving::Predecessor;
-use hushvault_protocol::text;
+use hushvault_protocol::signed_file::{Document, SignedFile};
 use hushvault_protocol::token::IssuerKey;
+use hushvault_protocol::{FleetId, text};
 
 use crate::make::{chip_key, custodian_key, issuer_key};
 use crate::operate::Boxes;
@@ -92,8 +94,31 @@ impl Warnings {
             "nothing was written, since {}. If you mean it, add --despite-warnings",
             review.warnings.join("; and ")
         );
-        files::publish_in_kind(path, order)
+        if let Some(earlier) = files::replaceable(path)? {
+            keep_signatures(path, earlier, order)?;
+        }
+        files::publish(path, order)
     }
+}
+
+/// The runbook writes every order to one name. So a signed one is set aside, and holds up no other.
+fn keep_signatures(path: &Path, mut earlier: OrderFile, new: &OrderFile) -> Result<()> {
+    ensure!(
+        earlier.fleet().is_some() == new.fleet().is_some(),
+        "a charter and an order cannot share {}. It was kept: name another",
+        path.display()
+    );
+    if !earlier.signatures().is_empty() {
+        let mut aside = path.as_os_str().to_owned();
+        aside.push(format!(".{}", earlier.id()));
+        let aside = Path::new(&aside);
+        if let Some(copy) = files::replaceable(aside)? {
+            earlier.gather(&copy)?;
+        }
+        files::publish(aside, &earlier)?;
+        eprintln!("The signed file that was there is now {}.", aside.display());
+    }
+    Ok(())
 }
 
 #[derive(clap::Subcommand)]
@@ -409,7 +434,8 @@ pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
                 .statement(&nonce, after)
                 .await
                 .context("the box gave no statement")?;
-            files::publish_in_kind(&file, &signed)?;
+            check_is_same_fleets(&file, &signed, |it| it.status.in_force.fleet)?;
+            files::publish(&file, &signed)?;
         }
         StatementCommand::Verify { fleet, nonce, file } => {
             let (FleetFile { serial, .. }, statement) = vouch_for(&fleet, &files::read(&file)?)?;
@@ -450,6 +476,7 @@ pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
         ensure!(*plain != args.out, "--plain and --out must name two files");
         check_replaces_nothing(plain, &file)?;
     }
+    check_is_same_fleets(&args.out, &signed, |it| it.fleet)?;
     let earlier = files::replaceable(&args.out)?.map(|it| later_file::verify(&it, &file));
     ensure!(
         !matches!(earlier, Some(Ok(it)) if it.serial > file.serial),
@@ -464,6 +491,21 @@ pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
         args.out.display()
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// All that a box signs has one shape, so only the text within tells what a file at `path` is.
+fn check_is_same_fleets<T: Document>(
+    path: &Path,
+    new: &SignedFile<T>,
+    fleet: fn(T) -> FleetId,
+) -> Result<()> {
+    let earlier = files::replaceable::<SignedFile<T>>(path)?;
+    ensure!(
+        earlier.is_none_or(|it| it.unverified().map(fleet) == new.unverified().map(fleet)),
+        "{} is another fleet's, or another kind of signed file. It was kept: name another",
+        path.display()
+    );
+    Ok(())
 }
 
 /// A fleet file may take the place only of one that has nothing which it lacks.

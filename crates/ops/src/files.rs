@@ -71,13 +71,8 @@ pub fn publish(path: &Path, value: &impl Serialize) -> Result<()> {
     publish_text(path, &text(value)?)
 }
 
-/// For a path that a person gave. It replaces only an earlier file of the same kind, so that no slip costs a key.
-pub fn publish_in_kind<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<()> {
-    replaceable::<T>(path)?;
-    publish(path, value)
-}
-
-/// What a file of this kind would replace at `path`. It fails if that is anything else.
+/// What a file of this kind would replace at a `path` that a person gave. It fails if that is anything else, so that no
+/// slip costs a key.
 pub fn replaceable<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let refusal = || {
         let path = path.display();

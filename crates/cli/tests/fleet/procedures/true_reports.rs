@@ -1,6 +1,7 @@
 //! A tool does what it reports, whatever form a file has, or fails and names the cause.
 
 use hushvault_box::Config;
+use hushvault_ops::ceremony::OrderFile;
 
 use super::*;
 use crate::custodians::{command, order};
@@ -186,6 +187,44 @@ async fn no_output_replaces_a_key_a_share_or_another_fleets_file() {
         (0..2).for_each(|_| drop(say(&rig, &line.replace("FILE", "fresh"))));
         fs::remove_file(path("fresh")).unwrap();
     }
+}
+
+/// See `journal/bugs/outputs-replace-signed-papers.md`.
+#[tokio::test]
+async fn no_output_loses_a_signed_paper() {
+    let rig = Rig::on_files().await;
+    let path = |file: &str| rig.folder().path().join(file);
+    stdout_of(order(&rig, "fleet-file --like fleet.json", &FOUNDERS));
+    let admin = &rig.boxes()[0].admin.0;
+    let fetch_file = format!("fleet-file --fleet fleet.json --admin {admin} --out");
+    let fetch_statement = format!("statement fetch --admin {admin} --nonce today");
+    let propose = |file: &str| format!("order propose --dir . --out {file} rotate");
+    say(&rig, &format!("{fetch_file} signed.json"));
+    say(&rig, &format!("{fetch_statement} statement"));
+    let fleet = rig.folder().fleet_file().unwrap().fleet.to_string();
+    let signed = fs::read_to_string(path("signed.json")).unwrap();
+    fs::write(path("other.json"), signed.replace(&fleet, ID)).unwrap();
+    for (line, file) in [
+        (propose("charter.json"), "charter.json"),
+        (format!("{fetch_file} other.json"), "other.json"),
+        (format!("{fetch_file} statement"), "statement"),
+        (format!("{fetch_statement} signed.json"), "signed.json"),
+    ] {
+        let before = fs::read(path(file)).unwrap();
+        assert_fails(&command(&rig, &line), "It was kept");
+        assert_eq!(fs::read(path(file)).unwrap(), before, "{line}");
+    }
+
+    // The runbook writes every order to one name, and a custodian may have signed that very file.
+    say(&rig, &propose("order.json"));
+    let sign = "order sign --yes --fleet fleet.json --key custodians/0.key order.json";
+    say(&rig, sign);
+    let read = |file: &str| hushvault_lab::files::read::<OrderFile>(&path(file)).unwrap();
+    let earlier = read("order.json");
+    say(&rig, &propose("order.json"));
+    let kept = read(&format!("order.json.{}", earlier.id()));
+    assert_eq!(kept.signatures().len(), 1);
+    assert!(kept.id() == earlier.id() && read("order.json").id() != earlier.id());
 }
 
 #[tokio::test]
