@@ -14,7 +14,7 @@ use hushvault_protocol::fleet::{FleetFile, Gateway};
 
 use crate::make::split_sites;
 use crate::operate::admins;
-use crate::orders::gather;
+use crate::orders::{check_is_fit_to_ship, check_replaces_nothing, gather};
 
 #[derive(clap::Args)]
 pub struct Found {
@@ -124,7 +124,8 @@ pub async fn found(args: Found) -> Result<ExitCode> {
         }
         (_, Some(parts)) => {
             let file = parts.found().await?;
-            crate::orders::check_replaces_nothing(&parts.out, &file).context(
+            let checked = check_is_fit_to_ship(&file);
+            (checked.and_then(|()| check_replaces_nothing(&parts.out, &file))).context(
                 "the fleet is founded, but its file was not written; this may be run again",
             )?;
             files::publish(&parts.out, &file)?;

@@ -13,6 +13,7 @@ use hushvault_edge::signed_file::SignedFileExt;
 use hushvault_kernel::amendment::{Inheritance, Provision};
 use hushvault_kernel::edition::Edition;
 use hushvault_kernel::governance::PublicKey;
+use hushvault_link::dial::is_address;
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::ceremony::{KeyFile, OrderFile, Submitted, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
@@ -384,8 +385,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         } => Provision::Releases(crate::tpm::approvals(releases, least_version)),
         Proposal::FleetFile { like } => {
             let file: FleetFile = files::read_edited(&like)?;
-            Client::allowing_test_fleets(file.clone(), System)
-                .context("no client could use this file")?;
+            check_is_fit_to_ship(&file)?;
             Provision::FleetFile(Edition {
                 stretching: file.stretching,
                 sites: file.sites,
@@ -505,6 +505,23 @@ fn check_is_same_fleets<T: Document>(
         "{} is another fleet's, or another kind of signed file. It was kept: name another",
         path.display()
     );
+    Ok(())
+}
+
+/// A fleet file is public, and apps ship it for years.
+pub fn check_is_fit_to_ship(file: &FleetFile) -> Result<()> {
+    ensure!(
+        !(file.gateway_roots.iter()).any(|it| it.contains("PRIVATE KEY")),
+        "the gateways' roots hold a private key, which every phone would get; give only the certificates"
+    );
+    let gateways = file.sites.iter().flatten().chain(&file.nearest);
+    for address in gateways.filter_map(|it| it.datagrams.as_deref()) {
+        ensure!(
+            is_address(address),
+            "{address:?}, for datagrams, is not of the form host:port"
+        );
+    }
+    Client::allowing_test_fleets(file.clone(), System).context("no client could use this file")?;
     Ok(())
 }
 

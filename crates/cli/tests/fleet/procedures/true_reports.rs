@@ -227,6 +227,36 @@ async fn no_output_loses_a_signed_paper() {
     assert!(kept.id() == earlier.id() && read("order.json").id() != earlier.id());
 }
 
+/// See `journal/bugs/fleet-file-is-not-checked.md`.
+#[tokio::test]
+async fn no_fleet_file_is_made_that_holds_a_private_key_or_that_phones_cannot_follow() {
+    let rig = Rig::on_files().await;
+    let path = |file: &str| rig.folder().path().join(file);
+    let roots = fs::read_to_string(path("gateway-roots.pem")).unwrap();
+    let pair = format!("{roots}-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----\n");
+    fs::write(path("pair.pem"), &pair).unwrap();
+    let (admin, sites) = (&rig.boxes()[0].admin.0, " --site https://a".repeat(5));
+    let found = format!("found --charter charter.json --admin {admin}{sites} --out new.json");
+    for (more, cause) in [
+        ("--gateway-roots pair.pem", "private key"),
+        ("--gateway-roots pepper.key", "not PEM certificates"),
+        ("--datagram-port 0", "host:port"),
+    ] {
+        assert_fails(&command(&rig, &format!("{found} {more}")), cause);
+        assert!(!path("new.json").exists());
+    }
+    say(&rig, &format!("{found} --gateway-roots gateway-roots.pem"));
+
+    let mut edited = [(); 2].map(|()| rig.folder().fleet_file().unwrap());
+    edited[0].gateway_roots = Some(pair);
+    edited[1].sites[0][0].datagrams = Some("eu1.vault.example".into());
+    for (file, cause) in edited.iter().zip(["private key", "host:port"]) {
+        hushvault_lab::files::publish(&path("like.json"), file).unwrap();
+        let propose = "order propose --dir . --out order fleet-file --like like.json";
+        assert_fails(&command(&rig, propose), cause);
+    }
+}
+
 #[tokio::test]
 async fn a_misspelt_field_is_refused_in_a_fleet_file_and_in_a_request() {
     let rig = Rig::on_files().await;
