@@ -63,7 +63,7 @@ struct Line<'a> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let path = args.dir.as_ref().map(|dir| dir.join("fleet.json"));
-    let fleet: FleetFile = files::read(path.as_ref().unwrap_or(&args.fleet))?;
+    let fleet: FleetFile = files::read_edited(path.as_ref().unwrap_or(&args.fleet))?;
     let cursor = match args.after.as_deref() {
         None | Some("start") => Cursor::FOUNDING,
         Some(word) => Cursor::parse(word, fleet.fleet)?,

@@ -170,7 +170,8 @@ impl Boxes {
 }
 
 pub fn admins(fleet_file: &Path, addresses: &[String]) -> Result<Admins> {
-    let file: FleetFile = files::read(fleet_file).context("give the fleet's file with --fleet")?;
+    let file: FleetFile =
+        files::read_edited(fleet_file).context("give the fleet's file with --fleet")?;
     Ok(Admins {
         fleet: file.fleet,
         ports: addresses.iter().cloned().map(Admin).collect(),

@@ -470,7 +470,7 @@ pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
         .fleet_file()
         .await
         .context("the box gave no fleet file")?;
-    let file = later_file::verify(&signed, &files::read(&args.fleet)?)
+    let file = later_file::verify(&signed, &files::read_edited(&args.fleet)?)
         .context("the box's fleet file is no good")?;
     if let Some(plain) = &args.plain {
         ensure!(*plain != args.out, "--plain and --out must name two files");

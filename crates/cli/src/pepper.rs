@@ -121,7 +121,7 @@ fn split(args: &Split) -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn restore(args: Restore) -> Result<()> {
     const DEADLINE: Duration = Duration::from_secs(10);
-    let fleet: FleetFile = files::read(&args.fleet)?;
+    let fleet: FleetFile = files::read_edited(&args.fleet)?;
     let founders = fleet.pepper.context("this fleet has no pepper")?;
     let shares = args.shares.iter().map(|path| read_share(path, founders));
     let (secret, strays) = shares::restore(&shares.collect::<Result<Vec<_>>>()?, founders)?;

@@ -40,7 +40,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let [every, deadline] =
         [args.every_ms, args.deadline_ms].map(|ms| Duration::from_millis(ms.into()));
     let prober = Prober::new(
-        &files::read(&args.fleet)?,
+        &files::read_edited(&args.fleet)?,
         &args.name,
         args.credentials,
         deadline,

@@ -264,7 +264,7 @@ impl Folder {
     pub fn fleet_file(&self) -> Result<FleetFile> {
         let advice = "holds no founded fleet; run `hushvault up` or `hushvault found` first";
         ensure!(self.fleet_path().exists(), "{} {advice}", self.0.display());
-        files::read(&self.fleet_path())
+        files::read_edited(&self.fleet_path())
     }
 
     pub fn issuer(&self) -> Result<Issuer> {

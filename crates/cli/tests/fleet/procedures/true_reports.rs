@@ -257,6 +257,28 @@ async fn no_fleet_file_is_made_that_holds_a_private_key_or_that_phones_cannot_fo
     }
 }
 
+/// See `journal/bugs/misspelt-predecessor-is-left-out.md`.
+#[tokio::test]
+async fn no_command_takes_a_misspelt_predecessor_for_none() {
+    let rig = Rig::on_files().await;
+    let path = |file: &str| rig.folder().path().join(file);
+    let file = fs::read_to_string(path("fleet.json")).unwrap();
+    let edited = file.replacen('{', &format!("{{\"predecesor\": {file},"), 1);
+    fs::write(path("app.json"), edited).unwrap();
+    stdout_of(order(&rig, "fleet-file --like fleet.json", &FOUNDERS));
+    let admin = &rig.boxes()[0].admin.0;
+    for line in [
+        "batch --fleet app.json",
+        "probe --fleet app.json --name one --credentials false --enroll",
+        "pepper restore --fleet app.json --name one --credentials false 1.share",
+        &format!("events --fleet app.json --admins {admin} --key reader.key"),
+        &format!("fleet status --fleet app.json --admins {admin}"),
+        &format!("fleet-file --fleet app.json --admin {admin} --out signed.json"),
+    ] {
+        assert_fails(&command(&rig, line), "predecesor");
+    }
+}
+
 #[tokio::test]
 async fn a_misspelt_field_is_refused_in_a_fleet_file_and_in_a_request() {
     let rig = Rig::on_files().await;
