@@ -93,10 +93,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Command::Status(it) => (it.hosts, Request::Status),
         Command::Log(it) => (it.hosts, Request::Log),
-        Command::Configure { config, hosts } => (
-            hosts.hosts,
-            Request::Configure(files::read_text(&config)?.to_string()),
-        ),
+        Command::Configure { config, hosts } => (hosts.hosts, configure(&config)?),
         Command::Stage { image, hosts } => (hosts.hosts, stage(&image)?),
         Command::Stop(it) => (vec![it.host], Request::Stop),
         Command::Reboot { empty_disk, host } => (vec![host.host], Request::Reboot { empty_disk }),
@@ -115,6 +112,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     Ok(ending)
+}
+
+/// A box keeps its old lists for as long as anything in its config is wrong, and does not start again.
+fn configure(path: &Path) -> Result<Request> {
+    let text = files::read_text(path)?;
+    let checked = hushvault_box::Config::parse(&text).map_err(anyhow::Error::msg);
+    checked
+        .with_context(|| format!("a box would refuse {}, so it was not sent", path.display()))?;
+    Ok(Request::Configure(text.to_string()))
 }
 
 fn stage(path: &Path) -> Result<Request> {

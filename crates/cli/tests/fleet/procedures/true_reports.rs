@@ -81,6 +81,21 @@ fn an_edit_that_would_have_no_effect_fails() {
     }
 }
 
+/// See `journal/bugs/host-takes-a-wrong-config.md`.
+#[test]
+fn a_host_on_the_boot_image_is_sent_no_config_that_its_box_would_refuse() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    // With no operator's key, a config that passes gets no further either.
+    let configure = "hushvault fleet host configure config.toml 127.0.0.1";
+    let sound = desk.run(&format!("echo '[tpm]' >> config.toml && {configure}"));
+    assert_fails(&sound, "operator's key");
+    let misspelt = desk.run(&format!(
+        "sed -i s/^founders/founder/ config.toml && {configure}"
+    ));
+    assert_fails(&misspelt, "unknown field `founder`");
+}
+
 #[test]
 fn a_config_that_is_cut_short_on_its_way_replaces_nothing() {
     let dir = TempDir::new().unwrap();
