@@ -69,7 +69,7 @@ pub struct Args {
     /// Take the password from the first line of standard input, not from the terminal.
     #[arg(long)]
     password_stdin: bool,
-    /// Take a byte order mark or control characters as they stand, for a password that version 0.1.0 set from such input.
+    /// Take a byte order mark or control characters as they stand, for a password that was set from such input.
     #[arg(long, requires = "password_stdin")]
     verbatim: bool,
     /// The folder in which a change that is not settled leaves its receipt, for later runs. It holds no secret.

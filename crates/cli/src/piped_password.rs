@@ -19,6 +19,12 @@ const MARK_MAY_BE_ENROLLED: &str = "the input begins with a byte order mark, whi
 const NOT_UTF_8: &str = "the password is not in UTF-8, so nothing was tried or stored; it may be in UTF-16 or a \
     Windows code page, so save it as UTF-8";
 
+/// A shell's `read` keeps Backspace and the arrows as text, and some editors end a line with CR alone.
+const NOT_AS_SEEN: [&str; 5] = ["\x08", "\x7f", "\x1b[", "\x1bO", "\r"];
+
+const HAS_EDITING_KEYS: &str = "the password holds a backspace, an arrow key or a lone CR, so nothing was tried or \
+    stored; give it again without them, or add --verbatim if it was set from this very input";
+
 const UNREADABLE: &str = "cannot read the password from standard input";
 
 /// Gives fewer than `count` if the input has too few lines.
@@ -50,7 +56,10 @@ fn next_line(input: impl BufRead, is_verbatim: bool) -> Result<Option<Password>>
     );
     let text = str::from_utf8(&line).ok().context(NOT_UTF_8)?;
     ensure!(is_verbatim || !may_be_utf_16(&line), NOT_UTF_8);
-    let mut password = Password::new(text.trim_end_matches(['\r', '\n']));
+    let typed = text.trim_end_matches(['\r', '\n']);
+    let is_as_seen = !NOT_AS_SEEN.iter().any(|it| typed.contains(it));
+    ensure!(is_verbatim || is_as_seen, HAS_EDITING_KEYS);
+    let mut password = Password::new(typed);
     if text.starts_with(BYTE_ORDER_MARK) && !is_verbatim {
         password = password.only_if_folded(MARK_MAY_BE_ENROLLED);
     }
@@ -98,6 +107,24 @@ mod tests {
                     assert!(error.to_string().contains("UTF-16"), "{text:?}");
                 }
             }
+        }
+    }
+
+    /// See `journal/bugs/editing-keys-in-a-pipe.md`.
+    #[test]
+    fn a_line_that_is_not_what_the_person_saw_is_no_password() {
+        for text in [
+            "plum trex\x08e",
+            "plum trex\x7fe",
+            "plum tee\x1b[D\x1b[Dr",
+            "plum tree\x1bOH",
+            "\x1b[200~plum tree\x1b[201~",
+            "plum tree\rpear tree",
+        ] {
+            let error = read(text.as_bytes(), 1, false).expect_err(text);
+            assert!(error.to_string().contains("--verbatim"), "{text:?}");
+            let passwords = read(text.as_bytes(), 1, true).unwrap();
+            assert_eq!(passwords[0].spelt(Spelling::Nfkc), text);
         }
     }
 
