@@ -230,6 +230,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [A right PIN was wrong on a keypad with other digits](digits-of-another-keypad.md) \*
 - [Smart punctuation made a right password wrong](smart-punctuation.md) \*
+- [Editing keys in a piped password cost a guess](editing-keys-in-a-pipe.md)
 - [A password from a file that Windows had saved cost a guess](byte-order-mark-in-a-password.md)
 - [The clients judged a new password differently if it began or ended with U+FEFF or U+0085](clients-trim-differently.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
@@ -288,7 +289,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md)
 - [The statement of stand-ins hid a reopening that gave up exactness](statement-hides-an-inexact-reopening.md)
 - [The standing permit was spent though the vault never closed](permit-is-spent-early.md)
-- [Routine upkeep of a host lost its chip](upkeep-loses-the-chips-key.md)
+- [Routine upkeep of a host lost its chip](upkeep-loses-the-chips-key.md) \*
+- [`keep-chips` kept a wrong key, and set the right spare aside](keep-chips-keeps-a-wrong-key.md)
+- [A reinstalled system had no way back to its chip](reinstall-costs-a-chip.md)
 - [A TPM in lockout kept its box out for nothing](tpm-lockout-keeps-a-box-out.md)
 
 ## A majority that did not serve
@@ -501,6 +504,11 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
 - [An update of libc could restart every box at once](library-update-restarts-the-boxes.md)
 - [A revocation ended in success and revoked nothing](revoked-key-stays-listed.md)
+- [`fleet host configure` ended in success for a config that the box refuses](host-takes-a-wrong-config.md)
+- [A gateway's first certificate could not be mended](first-certificate-sticks.md)
+- [Outputs replaced signed papers](outputs-replace-signed-papers.md)
+- [A fleet file could hold a private key, or roots that no phone can read](fleet-file-is-not-checked.md)
+- [`batch` took a misspelt `predecessor` for none](misspelt-predecessor-is-left-out.md)
 - [A spreadsheet's list was reported as deleted, and every key stayed](quoted-list-deletes-nobody.md)
 - [A command's output replaced a key](output-replaces-a-key.md)
 - [A misspelt field counted as absent](misspelt-field-is-ignored.md)
