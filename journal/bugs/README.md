@@ -543,3 +543,4 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A software TPM wrote to a folder that a test was removing](tpm-outlives-its-test.md)
 - [The simulator demanded the tally of an account that was on no disk](tally-of-a-lost-row.md)
 - [A test met its own lock on a chip's file](test-meets-its-own-lock.md)
+- [Two tests of the simulator drafted an order with a used serial](test-drafts-a-stale-serial.md)

@@ -570,7 +570,10 @@ fn stays_until_an_order(world: &mut World, epoch: u32, seats_follow: bool) {
     // An order that retires no chip takes nothing back.
     if seats_follow {
         let serial = says(world, 0).in_force.serial();
-        let is_in_force = |world: &World| says(world, 0).in_force.serial() > serial;
+        // The custodians, who draft the next order, hear of it only at an inspection.
+        let is_in_force = |world: &World| {
+            says(world, 0).in_force.serial() > serial && world.amendments.latest.serial() > serial
+        };
         assert_eq!(world.run_until(seconds(5), is_in_force), Ok(true));
         let same_seats = Provision::Seats(says(world, 0).in_force.target);
         assert!(offer(world, same_seats));
