@@ -544,3 +544,4 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [The simulator demanded the tally of an account that was on no disk](tally-of-a-lost-row.md)
 - [A test met its own lock on a chip's file](test-meets-its-own-lock.md)
 - [Two tests of the simulator drafted an order with a used serial](test-drafts-a-stale-serial.md)
+- [A test blamed a slow disk for the phone's own network](test-blames-a-disk-for-the-phones-way.md)

@@ -29,6 +29,8 @@ const LIES: [Hint; 7] = {
 #[derive(Default)]
 pub struct Gateway {
     pub deliveries: Vec<Delivery>,
+    /// The sum of all delays that were drawn for the way between a phone and a box.
+    pub travel: Duration,
 }
 
 /// One copy of an envelope, given to one box.
@@ -228,9 +230,9 @@ impl World {
 
     pub fn client_delay(&mut self) -> Duration {
         let stalls = self.operator.at_large && self.dice.chance(0.05);
-        Duration::from_micros(10)
-            + self
-                .dice
-                .any_scale_up_to(if stalls { seconds(3) } else { millis(40) })
+        let longest = if stalls { seconds(3) } else { millis(40) };
+        let delay = Duration::from_micros(10) + self.dice.any_scale_up_to(longest);
+        self.gateway.travel += delay;
+        delay
     }
 }

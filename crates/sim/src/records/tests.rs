@@ -85,13 +85,16 @@ fn a_slow_and_damaged_disk_delays_no_other_boxs_calls() {
             let (mut total, mut longest) = (Duration::ZERO, Duration::ZERO);
             for (account, at) in accounts.iter().cycle().zip((1..5).cycle()).take(40) {
                 let (began, right) = (world.now(), Op::Try(Guess::Right));
+                world.gateway.travel = Duration::ZERO;
                 let call = world.call(*account, right, Manner::only_at(at), seconds(3));
                 while world.clients.calls[call].result.is_none() {
                     world.run_for(millis(1))?;
                 }
                 assert_eq!(world.clients.calls[call].result, Some(Got::Key));
-                total += world.now() - began;
-                longest = longest.max(world.now() - began);
+                // The phone's own way takes up to 160 ms by chance, whatever the boxes do.
+                let wait = world.now() - began - world.gateway.travel;
+                total += wait;
+                longest = longest.max(wait);
             }
             Checked::Ok((total, longest))
         };
