@@ -6,6 +6,7 @@ use std::time::Duration;
 use hushvault_kernel::hardware::Position;
 
 use hushvault_kernel::hardware::Chip;
+use hushvault_kernel::order::Reopening;
 use hushvault_kernel::{LOGS, Status};
 
 use super::agenda::{millis, seconds};
@@ -26,6 +27,12 @@ const HOPE: Duration = seconds(4);
 
 fn is_served(call: &Call) -> bool {
     !matches!(call.result, Some(Got::Refused | Got::Unknown))
+}
+
+/// Whether this box serves beyond the order's copies, in an era that the order did not open.
+fn has_gone_on_without(order: &Reopening, status: &Status) -> bool {
+    let is_beyond = |log: usize| status.logs[log].last_commit > order.copies[log];
+    status.ready && status.era < order.era && (0..LOGS).any(is_beyond)
 }
 
 impl World {
@@ -144,15 +151,18 @@ impl World {
     /// One signing must be enough, unless too few of those that it names still run and have a say. That is how a rollback looks, so then one more must be.
     pub fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
         let (is_owed, shown) = (self.reopen() && owed, self.sound_statuses());
-        if is_owed && self.charter.tpm.is_none() && self.dice.chance(0.3) {
-            self.restart_in_mid_reopening()?;
-        }
+        let restarts = is_owed && self.charter.tpm.is_none() && self.dice.chance(0.3);
+        let is_outlived = restarts && self.restart_in_mid_reopening()?;
         let is_open = |world: &Self| {
             let eras = BTreeSet::from_iter(world.statuses().iter().map(|status| status.era));
             world.all_ready() && eras.len() == 1
         };
         let mut has_opened = self.run_until(if is_owed { PATIENCE } else { HOPE }, is_open)?;
-        if is_owed && !has_opened && self.order_names_a_useless_copy(&shown) && self.reopen() {
+        if is_outlived && !has_opened && self.seems_closed() && self.reopen() {
+            self.note("restarts closed a vault that had gone on without its order");
+            has_opened = self.run_until(PATIENCE, is_open)?;
+        } else if is_owed && !has_opened && self.order_names_a_useless_copy(&shown) && self.reopen()
+        {
             self.note("an order named a copy that no sound voter had");
             has_opened = self.run_until(PATIENCE, is_open)?;
         }
@@ -174,7 +184,7 @@ impl World {
         sound.filter_map(|at| self.status(at)).collect()
     }
 
-    /// The one excuse for a second signing: whoever showed that copy has a hostile host, a tampered disk, or no say in its log.
+    /// An excuse for a second signing: whoever showed that copy has a hostile host, a tampered disk, or no say in its log.
     fn order_names_a_useless_copy(&self, shown_by_the_sound: &[Status]) -> bool {
         let Some(signed) = self.custodians.unspent().last() else {
             return false;
@@ -194,9 +204,12 @@ impl World {
     }
 
     /// An order is spent once every log has an entry of its era, so this comes before that.
-    fn restart_in_mid_reopening(&mut self) -> Checked {
+    ///
+    /// It may have been signed for a vault that was open, and only slow to seat a box. No box may keep it for a later
+    /// closing. So this returns whether too few of those that it names are left, since some were seen to serve on.
+    fn restart_in_mid_reopening(&mut self) -> Checked<bool> {
         let Some(signed) = self.custodians.unspent().last().cloned() else {
-            return Ok(());
+            return Ok(false);
         };
         let has_begun = |world: &Self| {
             let is_new = |at: &Position| at.era() >= signed.order.era;
@@ -204,7 +217,7 @@ impl World {
         };
         let delay = self.dice.any_scale_up_to(seconds(1));
         if self.run_until(delay, has_begun)? {
-            return Ok(());
+            return Ok(false);
         }
         self.note("boxes restarted in mid-reopening");
         let count = self.dice.within(1..=self.plan.boxes);
@@ -218,17 +231,23 @@ impl World {
             signed.order.incarnations.contains(&it.incarnation)
                 && self.amendments.latest.counts(it.incarnation.tenure())
         };
-        if statuses.iter().filter(is_named).count() >= self.plan.majority() {
-            // As `order submit` does.
-            for _ in 0..5 {
-                self.run_for(millis(200))?;
-                self.submit_order(signed.clone(), self.running());
-            }
-        } else {
+        let mut named = Vec::from_iter(statuses.iter().filter(is_named).map(|it| it.incarnation));
+        if named.len() < self.plan.majority() {
             self.run_for(millis(200))?;
             self.reopen();
+            return Ok(false);
         }
-        Ok(())
+        // As `order submit` does.
+        for _ in 0..5 {
+            for _ in 0..10 {
+                self.run_for(millis(20))?;
+                let mut serving = self.statuses();
+                serving.retain(|it| has_gone_on_without(&signed.order, it));
+                named.retain(|one| serving.iter().all(|it| it.incarnation != *one));
+            }
+            self.submit_order(signed.clone(), self.running());
+        }
+        Ok(named.len() < self.plan.majority())
     }
 
     /// Every wrong try that was compared must reach the count with no further call, or a tenth would erase nothing.
