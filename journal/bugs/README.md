@@ -543,6 +543,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A software TPM wrote to a folder that a test was removing](tpm-outlives-its-test.md)
 - [The simulator demanded the tally of an account that was on no disk](tally-of-a-lost-row.md)
 - [The simulator demanded that an order open a later closing](order-for-an-open-vault.md)
+- [The simulator demanded still logs in the middle of a rotation](still-logs-in-a-rotation.md)
 - [A test met its own lock on a chip's file](test-meets-its-own-lock.md)
 - [Two tests of the simulator drafted an order with a used serial](test-drafts-a-stale-serial.md)
 - [A test blamed a slow disk for the phone's own network](test-blames-a-disk-for-the-phones-way.md)

@@ -24,6 +24,8 @@ use hushvault_check::history::Got;
 const PATIENCE: Duration = seconds(30);
 /// How long to wait for what may happen but is not owed.
 const HOPE: Duration = seconds(4);
+/// A rotation hurries at most four sweeps, of 20.5 s each.
+const LONGEST_HURRY: Duration = seconds(82);
 
 fn is_served(call: &Call) -> bool {
     !matches!(call.result, Some(Got::Refused | Got::Unknown))
@@ -473,19 +475,36 @@ impl World {
     }
 
     /// On TPMs the logs never stand still, so every box must reach where they ended once all were ready.
+    ///
+    /// Nor do they while a rotation hurries the sweep. Then that is due in the usual time, and all must be level afterwards.
     fn demand_all_caught_up(&mut self, otherwise: &str) -> Checked {
-        if self.plan.has_quiet_logs(&self.charter) {
-            return self.demand(otherwise, Self::all_caught_up);
-        }
+        let limit = self.now() + PATIENCE;
         self.demand(otherwise, Self::all_ready)?;
         let before = self.statuses();
-        self.demand(otherwise, |world| {
+        let have_all_reached = |world: &Self| {
             let has_reached = |now: &Status, then: &Status| {
                 (0..LOGS).all(|log| now.logs[log].applied >= then.logs[log].copy.index)
             };
             let is_level = |now: &Status| before.iter().all(|then| has_reached(now, then));
             world.all_ready() && world.statuses().iter().all(is_level)
-        })
+        };
+        if !self.plan.has_quiet_logs(&self.charter) {
+            return self.demand(otherwise, have_all_reached);
+        }
+        if self.run_until(limit.saturating_sub(self.now()), Self::all_caught_up)? {
+            return Ok(());
+        }
+        let is_rotating = |it: &Status| {
+            let epochs = &it.in_force.epochs;
+            epochs.dropped < epochs.current.number()
+        };
+        if self.statuses().iter().all(is_rotating) && have_all_reached(self) {
+            self.note("in the end, a rotation kept the logs busy");
+            if self.run_until(LONGEST_HURRY, Self::all_caught_up)? {
+                return Ok(());
+            }
+        }
+        Err(format!("{otherwise}\n{}", self.describe_fleet()))
     }
 
     /// A box that lost its seat to a clone believes itself ready until it has applied that swap.
