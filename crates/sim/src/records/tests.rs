@@ -19,6 +19,17 @@ fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked + Sync
 }
 
 fn in_fleets(block_facts: u32, resizes: bool, story: impl Fn(&mut World) -> Checked + Sync) {
+    before_fleets_start(block_facts, resizes, |world| {
+        world.open_first()?;
+        story(world)
+    });
+}
+
+fn before_fleets_start(
+    block_facts: u32,
+    resizes: bool,
+    story: impl Fn(&mut World) -> Checked + Sync,
+) {
     (0..6).into_par_iter().for_each(|seed| {
         let mut world = World::with_plan(seed, FIVE, |plan| {
             plan.tuning = Tuning {
@@ -28,8 +39,7 @@ fn in_fleets(block_facts: u32, resizes: bool, story: impl Fn(&mut World) -> Chec
             (plan.block_facts, plan.hostility, plan.resizes) = (block_facts, 0.0, resizes);
             (plan.faults_before_opening, plan.probe_at) = (false, None);
         });
-        let outcome = world.open_first().and_then(|()| story(&mut world));
-        assert_eq!(outcome, Ok(()), "seed {seed}");
+        assert_eq!(story(&mut world), Ok(()), "seed {seed}");
     });
 }
 
@@ -328,17 +338,19 @@ fn a_peer_that_is_too_busy_to_lend_a_page_does_not_count_as_lacking_it() {
 #[test]
 #[ignore = "slow"]
 fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
-    in_calm_fleets(1, |world| {
-        // At this rate box 0 could not fetch the fleet's first entries, so it must have them before it stops.
-        world.run_for(seconds(1))?;
+    before_fleets_start(1, false, |world| {
+        // Box 0 has this rate from its first start. A restart would make it fetch blocks, at 200 seconds a page.
         let usual = world.plan.tuning;
         world.plan.tuning.rebuild_bytes_per_s = 100;
         (
             world.plan.tuning.memory_log_bytes,
             world.plan.tuning.segment_bytes,
         ) = (100, 300);
-        world.restart(0)?;
+        world.start(0)?;
         world.plan.tuning = usual;
+        world.open_first()?;
+        world.run_for(seconds(1))?;
+        world.demand("a box has no seat", World::all_ready)?;
         let ways = world.ways_around(&[1, 2]);
         world.network.cut(&ways);
         world.run_for(seconds(5))?;
