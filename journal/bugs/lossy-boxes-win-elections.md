@@ -56,4 +56,15 @@ A leader that some boxes still hear is replaced up to 1.6 s later. A host that w
 
 **Tests.** `no_box_whose_links_have_just_begun_to_stall_is_handed_a_log`, and seeds 360 and 606 in `boxes_whose_links_have_just_begun_to_stall_win_no_election`.
 
-**What is left.** One of the first 1,000 seeds, 658, still has such a leader. It was one of the eleven. `boxes_on_lossy_links_win_no_election_in_many_more_seeds` is expected to fail, and takes too long for CI.
+That left one of the first 1,000 seeds, 658.
+
+**That fix had a gap.** Format 7 changed the course of every seed, and one of CI's 16 had such a win. So had 4 of 560 further seeds. The code that chooses leaders had not changed.
+Only an overdue report counted as a stall. A link that closes and opens anew is never overdue. So in seed 1 a leader that had just lost links to most sites waited only 0.7 s, and chose a lossy heir whose grade was still good.
+
+**Fix.** A link that closes counts as a stall too, if links to most sites are then closed. Counting every close also mended seed 1, but would hold up a lagging leader whenever a box restarts.
+
+**Cost.** Such a leader keeps its log up to 0.8 s longer.
+
+**Tests.** `boxes_on_lossy_links_win_no_election`, seed 829 in `no_box_whose_links_have_just_begun_to_stall_is_handed_a_log`, and `closed_links_are_a_stall_only_if_they_lead_to_most_sites_and_only_for_a_while`.
+
+**What is left.** Two of those four seeds, 111 and 735, still have such a leader, by another way, which is not traced: each won before any poor leader had handed over. Seed 658 now has none. `boxes_on_lossy_links_win_no_election_in_many_more_seeds` is expected to fail, and takes too long for CI.

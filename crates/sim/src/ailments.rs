@@ -499,7 +499,7 @@ pub mod tests {
     #[test]
     #[ignore = "slow"]
     fn no_box_whose_links_have_just_begun_to_stall_is_handed_a_log() {
-        let once_failed = [40, 106, 124, 240, 403, 419, 464, 504].into_par_iter();
+        let once_failed = [40, 106, 124, 240, 403, 419, 464, 504, 829].into_par_iter();
         assert_eq!(once_failed.map(elections_won_in).sum::<usize>(), 0);
     }
 
