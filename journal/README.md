@@ -229,4 +229,5 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Changed fault tests, reviewed](test-changes-reviewed.md), and [again after the split](the-split-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)
 - [Upgrades go one way](one-way-upgrades.md): leaving format 5, and a ceiling for the kernel
+- [The kernel's seven rooms](seven-rooms.md)
 - [Before the first release](before-the-first-release.md): the changelog up to 0.1.0

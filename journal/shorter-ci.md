@@ -42,7 +42,7 @@ All of `.ci/run` then passed in 1,121 s at 8d6ea45c. Most of its builds were war
 ## One queue
 
 At `4a3cfe02` a run took 40 to 50 minutes on 32 cores. The aim was 25 from a fresh clone and 15 on a second run.
-The machine was shared, at a load of 35 to 125, so each figure here is CPU time from one run. **No whole run was timed for this section.**
+The machine was shared, at a load of 35 to 125, so each figure here is CPU time from one run. The first whole run, from a fresh clone and beside other builds, took 1,979 s and 38,600 s of CPU. So 32 cores need at least 20 minutes from cold. The simulator has 9,300 of those seconds, and the two builds of a release 3,600.
 
 | change | gain |
 |---|---|

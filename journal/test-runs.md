@@ -256,3 +256,24 @@ The box and the gateway were those of `d0c35101`, which no later commit changes.
 **The whole soak on a disk.** The history was sound through 1,000 faults, and the audit got every key. Memory and open files stayed within their limits: the largest box went from 180,360 KiB to 246,404, with 252,452 allowed.
 But 36,991 of 756,291 owed calls failed, and the vault once closed when it should not have. Compilers at the lowest priority shared its cores, and the scenes above its disk. The generator was up to 2 s late, ran out of its 20,000 files and dropped 64,720 calls.
 The median wait was 580 ms before any fault, and 113 ms after the last. That points to the machine, but does not show it.
+
+## After the known losses of 0.3.0 were mended
+
+**The first whole run of CI** failed three of its 73 jobs. One was a planted patch that no longer applied, and one [a real fault in browsers](bugs/page-revives-an-anchor.md). The third was the simulator: anchors and the digests' messages had changed the course of every seed, and seven of its 112 slow tests failed. Each was traced, and no seed was changed.
+
+| test | cause |
+|---|---|
+| lossy links win no election | [the host:](bugs/lossy-boxes-win-elections.md) a link that closed did not count as stalled |
+| a retirement, and a removal, beside a lacking page | [the tests](bugs/test-drafts-a-stale-serial.md) |
+| a slow and damaged disk | [the test](bugs/test-blames-a-disk-for-the-phones-way.md) |
+| a sole lender | [the test's set-up](bugs/sole-lender-starves-itself.md) |
+| the world map, seed 171 | [the check,](bugs/order-for-an-open-vault.md) which now allows a second signing in one more case |
+| hostile hosts, seed 9 | [the check,](bugs/still-logs-in-a-rotation.md) which now waits longer during a rotation |
+
+So a change to what boxes or simulated phones send is likely to fail some tests that passed by luck. Run the simulator first.
+
+**The frozen audit on 45 boxes,** with seed 2, passed: no violation in 92,746 calls and 123 faults. That build lacked only the fix to the host above.
+
+**Planted bugs.** Sixteen patches had to be made again by hand, and three are new. The simulator caught all of those. The others still apply, but were not hunted again, except for CI's three.
+
+The soak, the fuzzers, the timing test and the further scenes were not run.
