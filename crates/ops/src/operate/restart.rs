@@ -199,6 +199,7 @@ mod tests {
             rotation: None,
             majority: 3,
             ready,
+            serving: ready,
             serves: ready >= 3,
             spare: ready as isize - 3,
             swapping: false,

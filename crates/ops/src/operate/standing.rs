@@ -28,7 +28,10 @@ pub struct Operator {
 #[derive(Serialize)]
 pub struct Standing {
     pub majority: usize,
+    /// The boxes that serve, and are whole.
     pub ready: usize,
+    /// The boxes that vote and serve, whole or not.
+    pub serving: usize,
     /// A majority takes calls, though some of them may be checking their disks, or lack records.
     pub serves: bool,
     /// How many more boxes may be lost. It is negative when too few are ready.
@@ -62,7 +65,10 @@ pub struct BoxStanding {
     /// It is one of those of which a majority is needed.
     pub counts: bool,
     pub admin: String,
+    /// It serves, and is whole. So another box's disk may be given up on its strength.
     pub ready: bool,
+    /// It votes and serves, though it may still be checking its disk.
+    pub serves: bool,
     /// It has signed that it has a vote in some log, and has neither halted nor been retired.
     pub has_vote: bool,
     /// Another box answers at this address.
@@ -199,6 +205,7 @@ impl Operator {
         }
         name_mismatches(&mut boxes);
         let ready = boxes.iter().filter(|one| one.ready && one.counts).count();
+        let serving = boxes.iter().filter(|one| one.serves && one.counts).count();
         let swapping =
             statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
         // Only a signed report counts. A box that seems down may be cut off, or its host may be lying,
@@ -222,6 +229,7 @@ impl Operator {
         Standing {
             majority,
             ready,
+            serving,
             serves,
             spare: ready as isize - majority as isize,
             swapping,
@@ -298,10 +306,8 @@ impl BoxStanding {
         serves: bool,
         ends: [Option<u64>; LOGS],
     ) -> Self {
-        let (seat, ready) = (
-            status.incarnation.seat(),
-            status.ready && status.whole && status.era == *eras.start(),
-        );
+        let is_serving = status.ready && status.era == *eras.start();
+        let (seat, ready) = (status.incarnation.seat(), is_serving && status.whole);
         let behind = |log: usize| {
             ends[log]
                 .unwrap_or_default()
@@ -309,6 +315,7 @@ impl BoxStanding {
         };
         Self {
             ready,
+            serves: is_serving,
             halted: status.halted.is_some(),
             stalled: status.stall.is_some_and(|it| it != Stall::Keyless),
             catching_up: !status.whole
