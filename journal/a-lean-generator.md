@@ -66,4 +66,5 @@ With the first version, two fleets that shared their cores on a busy machine had
 ## The search
 
 One fleet gets one rate after another, since a new fleet for each would spend most of the time enrolling. The cost is that a step inherits the wear of those before. Three searches of one build differed by 12%, so take three.
+That search doubled the rate and never repeated a step, so one stall lowered its result for good: a build that held 19,500 in two ladders got 17,400. It now climbs by a fifth, believes only a second failure, and after each failure offers a quarter of the rate until that holds.
 Another build's fleet is run by its own `hushvault up`, so its configs and ceremonies may be any.

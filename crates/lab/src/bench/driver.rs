@@ -99,6 +99,8 @@ pub struct Driver {
     pub clients: Clients,
     /// During the load, most honest people have lean phones.
     pub lean: bool,
+    /// Tries have anchors, as an app's do. They would cost boxes of release 0.3.0 a round trip that its apps did not.
+    pub anchors: bool,
     pub tokens: AccountService,
     /// For `direct` attacks. A generator that makes none may lack the file.
     pub stolen_key: Arc<Result<hushvault_link::handshake::LinkKey>>,
@@ -131,6 +133,10 @@ impl Driver {
 
     /// One try, with the client library's retries.
     pub async fn try_password(&self, phone: &mut Phone, person: &Person, typed: Typed) -> Answer {
+        if self.anchors {
+            // The person has seen the last verdict, so an app would have a new one too.
+            phone.anchor_in_memory(rand::random());
+        }
         let (password, start_us) = (phone.password(person, typed), now_us());
         let answer = phone.recover(password).await.into();
         self.history.recover(person, typed, start_us, &answer);

@@ -38,6 +38,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
+use hushvault_kernel::formats::AFTER_0_3_0;
 use tokio::runtime::Runtime;
 
 use self::audit::Audit;
@@ -301,8 +302,17 @@ impl Bench {
             stolen_key: folder.spare_gateway_key().into(),
             history: Recorder::append_to(&histories)?.into(),
             lean: self.lean,
+            anchors: knows_anchors(folder)?,
         }))
     }
+}
+
+/// Whether no box that answers is of release 0.3.0 or earlier.
+fn knows_anchors(folder: &Folder) -> Result<bool> {
+    let reports = runtime("asking", 1, 0)?.block_on(folder.admins()?.signed_reports(None));
+    Ok(reports.iter().all(|(_, report)| {
+        (report.program.iter()).any(|it| it.known.formats.includes(AFTER_0_3_0))
+    }))
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

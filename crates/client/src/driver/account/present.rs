@@ -40,6 +40,12 @@ impl Account {
             .for_each(|it| it.keep_anchor_in(Lasting(anchor)));
     }
 
+    /// For a load test, whose phones have no folder.
+    #[cfg(feature = "load-tests")]
+    pub fn anchor_in_memory(&mut self, anchor: [u8; 32]) {
+        self.anchor_at(anchor);
+    }
+
     /// How the record that was last tried spells its password.
     pub(crate) fn spelling(&self) -> Spelling {
         let [current, _] = self.session.recipes();

@@ -9,7 +9,6 @@ mod search;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
@@ -24,8 +23,10 @@ use crate::folder::Folder;
 use crate::local::{self, LocalFleet, OtherBuild};
 use crate::{files, machine};
 
-/// For queues to empty after a step that was too much.
-const REST: Duration = Duration::from_secs(3);
+/// After a step that was too much, this share of its rate is offered for a second at a time, until that holds.
+const RESTING_SHARE: f64 = 0.25;
+/// A fleet that is not calm by then cannot meet the bound at that rate either.
+const MOST_RESTS: usize = 5;
 
 pub struct Limit {
     /// Its first phase gives the mix, and the rate to start from.
@@ -47,6 +48,8 @@ struct Steps<'a> {
     fleet: Option<&'a LocalFleet>,
     runtime: &'a Runtime,
     timings: Vec<Timing>,
+    /// How many loads it has had, rests included.
+    loads: u64,
 }
 
 impl Limit {
@@ -85,6 +88,7 @@ impl Limit {
             fleet: fleet.as_ref(),
             runtime: &runtime,
             timings: Vec::new(),
+            loads: 0,
         };
         let finding = self.search(&mut steps)?;
         let last = steps.timings.last().expect("a search has a step");
@@ -149,7 +153,7 @@ impl Limit {
             let offer = steps.offer(rate)?;
             eprintln!("{}\n{offer}", Offer::HEADING);
             if !holds(&offer) {
-                std::thread::sleep(REST);
+                steps.rest(rate * RESTING_SHARE, self.p99_ms)?;
             }
             anyhow::Ok(offer)
         };
@@ -180,17 +184,39 @@ impl Limit {
 
 impl Steps<'_> {
     fn offer(&mut self, rate: f64) -> Result<Offer> {
+        let (timing, offer) = self.load(rate, self.bench.workload.seconds())?;
+        self.timings.push(timing);
+        Ok(offer)
+    }
+
+    /// Rests are checked with the history, but are no phases of the report.
+    fn rest(&mut self, rate: f64, p99_ms: f64) -> Result<()> {
+        for _ in 0..MOST_RESTS {
+            let (timing, offer) = self.load(rate, 1)?;
+            let step = self.timings.last_mut().expect("a rest follows a step");
+            step.crashes.extend(timing.crashes);
+            if offer.holds(p99_ms) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once everyone has left, those who came back included.
+    fn load(&mut self, rate: f64, seconds: usize) -> Result<(Timing, Offer)> {
         let mut workload = self.bench.workload.clone().scaled(rate, 1.0)?;
         workload.phases[0].name = format!("{:.0} a second", workload.phases[0].tries());
+        workload.phases[0].seconds = seconds;
         // The accounts stay. With the same arrivals too, the same people would mistype in every step.
-        workload.seed = workload.seed.wrapping_add(self.timings.len() as u64);
+        workload.seed = workload.seed.wrapping_add(self.loads);
+        self.loads += 1;
         let driver = Arc::new(Driver {
             workload,
             ..self.driver.clone()
         });
         let timing = self.bench.load(&driver, self.fleet, None, self.runtime)?;
-        self.timings.push(timing.clone());
-        Ok(Offer::of(&Report::new(timing, None, None).phases[0]))
+        let offer = Offer::of(&Report::new(timing.clone(), None, None).phases[0]);
+        Ok((timing, offer))
     }
 }
 
