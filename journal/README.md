@@ -104,6 +104,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
 - [Calls in rounds](calls-in-rounds.md): what batches gain, with vectors and without, and the two targets that they miss
+- [An audit of every result](an-audit-of-every-result.md): why the password exchange is in vectors again, and what planted faults showed
 - [Curve arithmetic in vectors](curves-in-vectors.md): half the cryptography for a lone call, a quarter in eights, and its safeguards
 - [The curves on AVX2](curves-on-avx2.md): the same field and proof by fused multiply-adds, at 2.5 times the library's speed
 - [A box's CPU on the new store](cpu-on-the-new-store.md): the limit against 0.1.0, and each part against its roofline

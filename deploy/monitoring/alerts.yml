@@ -135,7 +135,7 @@ groups:
         expr: hushvault_curves_fell_back == 1
         labels: {severity: page}
         annotations:
-          summary: A box has computed a wrong result, and may have counted right passwords as wrong.
+          summary: A box has computed a wrong result, so its processor may be faulty.
           runbook: docs/runbook.md#a-box-that-computes-wrongly
 
       # A box that has just started may not know its latest entries yet. Each use shows for eight hours.

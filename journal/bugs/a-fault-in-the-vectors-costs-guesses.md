@@ -6,6 +6,8 @@
 
 **Fix.** The library computes those three. The vectors keep X25519 and the tokens' signatures, where a fault refuses a call and counts nothing.
 
+The vectors have since come back, with [an audit of every result](../an-audit-of-every-result.md).
+
 | dropped | why |
 |---|---|
 | Checking only the tries that come out wrong | The box would compare before the commit, and its timing would show the result. That breaks promise 4. |

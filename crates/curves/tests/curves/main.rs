@@ -2,6 +2,8 @@
 
 mod hostile;
 mod published;
+#[cfg(target_os = "linux")]
+mod stack;
 mod tries;
 
 use hushvault_curves::{Candidate, unchecked_vectors};
