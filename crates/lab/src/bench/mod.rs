@@ -106,7 +106,7 @@ impl Bench {
     pub fn fill(&self, options: &local::Options) -> Result<()> {
         let (folder, layout) = (Folder::at(&options.dir)?, options.layout()?);
         self.workload.fits(&layout)?;
-        folder.lay_out(&layout, options.stretching)?;
+        options.lay_out(&folder, &layout)?;
         let filling = Filling {
             workload: self.workload.clone(),
             accounts: self.workload.accounts,

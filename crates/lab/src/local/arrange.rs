@@ -1,6 +1,8 @@
 //! Fits a folder's fleet to this machine: its ports, its cores and, if asked for, the relay.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -85,6 +87,19 @@ impl Options {
         Ok(layout)
     }
 
+    /// Another build's boxes found no fleet in a format that they do not know.
+    pub(crate) fn lay_out(&self, folder: &Folder, layout: &Layout) -> Result<()> {
+        folder.lay_out(layout, self.stretching)?;
+        if self.programs.is_some()
+            && let Some(newest) = newest_format(&self.program_named("hushvault-box")?)
+        {
+            let mut charter = folder.charter()?;
+            charter.format = charter.format.min(newest);
+            folder.write_charter(charter)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn program_named(&self, name: &str) -> Result<PathBuf> {
         let Some(folder) = &self.programs else {
             return sibling(&self.program, name);
@@ -93,6 +108,14 @@ impl Options {
         ensure!(program.is_file(), "{} has no {name}", folder.display());
         Ok(program)
     }
+}
+
+/// A box gives its version as in `hushvault-box 0.3.0 (commit 4a3cfe02; formats 5-6; box links 6)`.
+fn newest_format<T: FromStr>(program: &Path) -> Option<T> {
+    let version = Command::new(program).arg("--version").output().ok()?;
+    let version = String::from_utf8(version.stdout).ok()?;
+    let formats = version.split_once("formats ")?.1.split(';').next()?;
+    formats.rsplit('-').next()?.parse().ok()
 }
 
 pub struct Arrangement {
@@ -131,7 +154,7 @@ impl Arrangement {
             leases.push(lease);
         }
         if !folder.is_laid_out() {
-            folder.lay_out(&layout, options.stretching)?;
+            options.lay_out(folder, &layout)?;
         }
         folder.write_layout(&layout)?;
         if options.tpms && !folder.fleet_path().exists() && !tpm::is_on_tpms(folder) {
