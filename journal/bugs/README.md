@@ -469,6 +469,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [The pepper's drill could not sign in](drill-has-no-login.md)
 - [An order could stop the box that connected the others](order-stops-the-box-between.md)
 - [Founding again replaced a later fleet file](found-replaces-a-later-file.md)
+- [A founding failed because the TPM was busy](founding-meets-a-busy-tpm.md)
 - [A retirement that was submitted to a few boxes closed the vault](retirement-unseen-boxes.md)
 - [`fleet restart` took the old process for a new one](restart-takes-old-process-for-back.md)
 - [For one missing record, `fleet status` said that the vault did not serve](lost-record-blocks-the-tools.md)

@@ -1,6 +1,7 @@
 //! How custodians learn a TPM chip's identity, and inspectors its endorsement key, without believing its host.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -9,7 +10,10 @@ use hushvault_chip::tpm::{TpmConfig, extended};
 use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::releases::{Measurement, TpmTerms};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, AdminError};
+
+/// For a TPM that is busy. Its box uses it too, most of all just after the founding, and lets no challenge queue.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The identity of the blank chip behind this port, if only an approved release on a genuine TPM has its key.
 ///
@@ -26,7 +30,15 @@ pub(crate) async fn prove(admin: &Admin, terms: &TpmTerms, claim: Claim) -> Resu
         .await
         .context("the box gave no evidence")?;
     let pending = evidence.check(&terms.makers, &terms.approvals)?;
-    let answer = admin.ask("/challenge", &pending.challenge).await;
+    let deadline = Instant::now() + PATIENCE;
+    let answer = loop {
+        match admin.ask("/challenge", &pending.challenge).await {
+            Err(AdminError::Silent | AdminError::Starting(_)) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            answer => break answer,
+        }
+    };
     Ok(pending.conclude(
         answer.context("the box's TPM did not answer the challenge")?,
         claim,

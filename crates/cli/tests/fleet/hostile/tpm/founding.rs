@@ -1,8 +1,11 @@
 //! A fleet around a seat of the operator's own. Whoever makes the seed has every key.
 
+use std::io::Write;
+
 use hushvault_ops::ceremony::found;
 
 use super::*;
+use crate::hostile::liars::host;
 
 #[tokio::test]
 async fn no_fleet_is_founded_unless_seat_0_proves_that_it_made_the_secrets() {
@@ -38,4 +41,22 @@ async fn no_fleet_is_founded_unless_seat_0_proves_that_it_made_the_secrets() {
             }
         }
     }
+}
+
+/// A box that has just been founded uses its TPM itself, and turns a challenge away meanwhile.
+#[tokio::test]
+async fn a_founding_waits_for_a_tpm_that_is_busy() {
+    let rig = Rig::five().await;
+    let mut refusals = 3;
+    let busy = host(&rig.boxes()[0].admin, move |call, mut answer, caller| {
+        if call.starts_with("POST /challenge") && refusals > 0 {
+            refusals -= 1;
+            answer = "HTTP/1.1 503 Service Unavailable\r\n\r\nit is busy; try again".into();
+        }
+        caller.write_all(answer.as_bytes()).ok();
+    });
+    let folder = rig.folder();
+    let charter = sign(folder.charter().unwrap(), &folder.custodians().unwrap());
+    let founded = found(&charter, &busy, rig.layout().gateways_by_site(), None).await;
+    assert_eq!(founded.unwrap().fleet, folder.admins().unwrap().fleet);
 }
