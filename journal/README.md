@@ -168,6 +168,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Versions of formats](versions.md)
 - [A reproducible build, and an upgrade across formats](releases.md)
 - [Upgrades that roll, and a kept fleet](rolling-upgrades.md)
+- [Restarting in waves](restarting-in-waves.md)
 - [A prober](prober.md) that holds no key and spends no guess
 - [A feed of events](feed-of-events.md) for the account service
 - [Scopes, a budget for deletions that lasts, and generations of names](scopes-and-generations.md)

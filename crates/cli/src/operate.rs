@@ -1,9 +1,10 @@
 //! `hushvault fleet`: what an operator does with a running fleet.
 
 use std::net::IpAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{ExitCode, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 #[cfg(feature = "lab")]
@@ -25,7 +26,7 @@ pub enum Command {
         #[arg(long)]
         settled: bool,
     },
-    /// Restart the boxes one at a time, never at the cost of the majority.
+    /// Restart the boxes a few at a time, never at the cost of the majority or of a copy.
     Restart(RestartArgs),
     /// Read, configure, upgrade or stop hosts that boot the image, and so have no login.
     Host(crate::hosts::Args),
@@ -60,10 +61,13 @@ pub struct RestartArgs {
     /// Leave out these seats, such as boxes that are known to be dead.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
     skip: Vec<usize>,
-    /// How many boxes beyond the majority must stay ready [default: a quarter of the fleet]
+    /// How many boxes beyond the majority must go on serving [default: a quarter of the fleet]
     #[arg(long, value_name = "BOXES")]
     margin: Option<usize>,
-    /// How long to wait for the fleet to be safe, and for each box to come back.
+    /// The most boxes that may be away together [default: as many as is safe]
+    #[arg(long, value_name = "BOXES")]
+    at_once: Option<NonZeroUsize>,
+    /// How long to wait for the fleet to be safe, or a box to come back, while no box gets further with its disk.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     patience: u64,
 }
@@ -132,26 +136,20 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
     let restart = Restart {
         operator: &operator,
         margin,
+        at_once: args.at_once.map_or(usize::MAX, NonZeroUsize::get),
         patience,
     };
-    let seats = if args.only.is_empty() {
-        standing.seats()
-    } else {
-        args.only.clone()
+    let mut seats = match args.only.is_empty() {
+        true => standing.seats_across_sites(),
+        false => args.only.clone(),
     };
-    for seat in seats.into_iter().filter(|seat| !args.skip.contains(seat)) {
-        let started = Instant::now();
-        let restarted = restart
-            .one(seat, async || {
-                args.restart_box(seat, &operator.admins.ports[seat]).await
-            })
-            .await?;
-        let seconds = started.elapsed().as_secs_f32();
-        match restarted {
-            Restarted::Back => println!("box {seat} is back after {seconds:.1} s"),
-            Restarted::Vacant => println!("seat {seat} is vacant"),
-        }
-    }
+    seats.retain(|seat| !args.skip.contains(seat));
+    let command = async |seat| args.restart_box(seat, &operator.admins.ports[seat]).await;
+    let tell = |seat, restarted| match restarted {
+        Restarted::Back(after) => println!("box {seat} is back after {:.1} s", after.as_secs_f32()),
+        Restarted::Vacant => println!("seat {seat} is vacant"),
+    };
+    restart.all(&seats, command, tell).await?;
     Ok(ExitCode::SUCCESS)
 }
 

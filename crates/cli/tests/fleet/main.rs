@@ -41,4 +41,5 @@ mod terminal;
 mod typos;
 mod upkeep;
 mod versions;
+mod waves;
 mod worn;

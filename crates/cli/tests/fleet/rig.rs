@@ -103,6 +103,10 @@ impl Rig {
         tokio::join!(first, start(both, second))
     }
 
+    pub async fn fifteen() -> Self {
+        Self::start(3, 20, false, TempDir::new().unwrap()).await
+    }
+
     pub async fn forty_five() -> Self {
         Self::start(9, 80, false, TempDir::new().unwrap()).await
     }

@@ -1,6 +1,9 @@
 //! The rolling restart. A vote lives in memory, so restarting one box too many closes the vault until its
-//! custodians meet. Each step therefore starts from a fresh look at the whole fleet.
+//! custodians meet. And the command may empty a disk. Each command therefore follows a fresh look at the whole fleet.
+//!
+//! Boxes go in waves. A wave ends when all its boxes serve again, which they do long before they have read their disks.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -16,55 +19,84 @@ const REMINDER: Duration = Duration::from_secs(15);
 
 pub struct Restart<'a> {
     pub operator: &'a Operator,
-    /// How many boxes beyond the majority must stay ready while one is away.
+    /// How many boxes beyond the majority must serve while others are away.
     pub margin: usize,
-    /// For the fleet to become safe, and again for the box to come back.
+    /// The most boxes in a wave.
+    pub at_once: usize,
+    /// For each wait, counted from when some box last got further with reading or fetching.
     pub patience: Duration,
 }
 
 pub enum Restarted {
-    Back,
+    /// It serves again, this long after its command began.
+    Back(Duration),
     /// An order may remove a seat at any point of a run.
     Vacant,
 }
 
+/// A box whose command has run. Nothing counts on it until its wave ends, since it may not have stopped yet.
+struct Commanded {
+    seat: usize,
+    /// None if it did not answer. It may have been running all the same.
+    incarnation: Option<String>,
+    at: Instant,
+}
+
 impl Restart<'_> {
-    /// Runs `restart` once it is safe, and returns when a new incarnation holds the seat in every log.
+    /// Runs `command` for each seat in turn, as soon as that is safe. Returns when all those boxes are whole.
     ///
-    /// The look that decides is taken under a lock on a majority of the boxes, which is kept until the box is back.
-    pub async fn one(
+    /// The first wave has one box, and each may be twice the last. So a command that breaks boxes breaks few.
+    pub async fn all(
         &self,
-        seat: usize,
-        restart: impl AsyncFnOnce() -> Result<()>,
-    ) -> Result<Restarted> {
-        let turn = Turn::at(&self.operator.admins);
-        let seats = self.wait_for_lock(seat, &turn).await?;
-        let renew = async {
-            loop {
-                tokio::time::sleep(RENEWAL).await;
-                turn.claim(&seats).await;
+        seats: &[usize],
+        mut command: impl AsyncFnMut(usize) -> Result<()>,
+        mut tell: impl FnMut(usize, Restarted),
+    ) -> Result<()> {
+        let (mut waiting, mut most) = (VecDeque::from(seats.to_vec()), 1);
+        while let Some(&first) = waiting.front() {
+            let turn = Turn::at(&self.operator.admins);
+            let voters = self.wait_for_lock(first, &turn).await?;
+            let renew = async {
+                loop {
+                    tokio::time::sleep(RENEWAL).await;
+                    turn.claim(&voters).await;
+                }
+            };
+            let wave = async {
+                let wave = self.send_away(&mut waiting, most, &turn, &mut command, &mut tell);
+                self.wait_until_back(wave.await?, &mut tell).await
+            };
+            let done = tokio::select! {
+                done = wave => done,
+                never = renew => never,
+            };
+            turn.release().await;
+            done?;
+            most = self.at_once.min(most.saturating_mul(2));
+        }
+        self.until(|standing| {
+            let is_done = |seat: usize| standing.boxes[seat].ready || standing.is_vacant(seat);
+            match seats.iter().find(|it| !is_done(**it)) {
+                Some(seat) => Err(format!("box {seat} was restarted, but is not whole")),
+                None => Ok(()),
             }
-        };
-        let done = tokio::select! {
-            done = self.under_lock(seat, restart) => done,
-            never = renew => never,
-        };
-        turn.release().await;
-        done
+        })
+        .await?;
+        Ok(())
     }
 
     /// Returns the seats that have a vote.
     async fn wait_for_lock(&self, seat: usize, turn: &Turn<'_>) -> Result<Vec<usize>> {
-        let started = Instant::now();
+        let mut first_refused = None;
         loop {
             // Without a majority there is no lock to be had, and this says why.
-            let seats = self.until_safe(seat).await?.seats();
-            if turn.claim(&seats).await.granted > seats.len() / 2 {
-                return Ok(seats);
+            let voters = self.until_safe(seat).await?.seats();
+            if turn.claim(&voters).await.granted > voters.len() / 2 {
+                return Ok(voters);
             }
             turn.release().await;
             ensure!(
-                started.elapsed() < self.patience,
+                first_refused.get_or_insert_with(Instant::now).elapsed() < self.patience,
                 "it is not safe to restart box {seat}, since another `fleet restart` is at work, or an `order submit`"
             );
             // Rivals that have split the boxes between them must not come back in step.
@@ -73,92 +105,191 @@ impl Restart<'_> {
     }
 
     async fn until_safe(&self, seat: usize) -> Result<Standing> {
-        let refusal = format!("it is not safe to restart box {seat}");
-        let is_safe = |it: &Standing| it.can_do_without(seat, self.margin);
-        self.until(|_| refusal.clone(), is_safe).await
-    }
-
-    async fn under_lock(
-        &self,
-        seat: usize,
-        restart: impl AsyncFnOnce() -> Result<()>,
-    ) -> Result<Restarted> {
-        let is_vacant = |it: &Standing| it.serves && it.boxes[seat].site.is_none();
-        let before = self.until_safe(seat).await?;
-        if is_vacant(&before) {
-            return Ok(Restarted::Vacant);
-        }
-        let commanded = Instant::now();
-        restart().await?;
-        // A box that did not answer may have been running all the same, and the command may return before it stops.
-        let is_new = |new: &BoxStanding| match &before.boxes[seat].incarnation {
-            Some(old) => new.incarnation.as_ref() != Some(old),
-            None => new.started > Some(commanded),
-        };
-        let back = |standing: &Standing| {
-            let new = &standing.boxes[seat];
-            (new.ready && is_new(new) || is_vacant(standing)) && !standing.swapping
-        };
-        let otherwise = |standing: &Standing| {
-            let new = &standing.boxes[seat];
-            if new.incarnation.is_some() && !is_new(new) {
-                format!(
-                    "box {seat} was not restarted by the command: the same process still answers"
-                )
-            } else if new.ready {
-                format!("box {seat} is back, but the seats are still changing")
-            } else {
-                format!("box {seat} has not come back")
-            }
-        };
-        Ok(match is_vacant(&self.until(otherwise, back).await?) {
-            true => Restarted::Vacant,
-            false => Restarted::Back,
+        self.until(|it| match it.can_do_without(&[seat], self.margin) {
+            true => Ok(()),
+            false => Err(format!("it is not safe to restart box {seat}")),
         })
+        .await
     }
 
+    /// Runs the command for the first seat that waits, and for as many of the next as the fleet can spare with it.
+    async fn send_away(
+        &self,
+        waiting: &mut VecDeque<usize>,
+        most: usize,
+        turn: &Turn<'_>,
+        mut command: impl AsyncFnMut(usize) -> Result<()>,
+        mut tell: impl FnMut(usize, Restarted),
+    ) -> Result<Vec<Commanded>> {
+        let mut wave: Vec<Commanded> = Vec::new();
+        while let Some(&seat) = waiting.front().filter(|_| wave.len() < most) {
+            let standing = match wave.is_empty() {
+                true => self.until_safe(seat).await?,
+                false => {
+                    let away = Vec::from_iter(wave.iter().map(|it| it.seat).chain([seat]));
+                    match self.look_before_adding(&away, turn).await {
+                        Some(standing) => standing,
+                        None => break,
+                    }
+                }
+            };
+            waiting.pop_front();
+            if standing.is_vacant(seat) {
+                tell(seat, Restarted::Vacant);
+                continue;
+            }
+            wave.push(Commanded {
+                seat,
+                incarnation: standing.boxes[seat].incarnation.clone(),
+                at: Instant::now(),
+            });
+            command(seat).await?;
+        }
+        Ok(wave)
+    }
+
+    /// The fleet, if it can do without all of these, the last of which has yet to go.
+    async fn look_before_adding(&self, away: &[usize], turn: &Turn<'_>) -> Option<Standing> {
+        let (_, gone) = away.split_last().filter(|(it, gone)| !gone.contains(it))?;
+        // A box that has gone has lost the lock, so those that stay must have it.
+        let staying = (0..self.operator.admins.ports.len()).filter(|it| !gone.contains(it));
+        let granted = turn.claim(&Vec::from_iter(staying)).await.granted;
+        // Those that come back swap their seats, which is soon over.
+        let mut standing = self.operator.look().await;
+        let began = Instant::now();
+        while standing.swapping && began.elapsed() < RENEWAL {
+            tokio::time::sleep(GLANCE).await;
+            standing = self.operator.look().await;
+        }
+        let is_safe = standing.can_do_without(away, self.margin);
+        (is_safe && granted >= standing.majority).then_some(standing)
+    }
+
+    /// Returns when a new incarnation of each box holds its seat in every log.
+    async fn wait_until_back(
+        &self,
+        mut wave: Vec<Commanded>,
+        mut tell: impl FnMut(usize, Restarted),
+    ) -> Result<()> {
+        self.until(|standing| {
+            wave.retain(|one| match one.outcome(standing) {
+                Ok(restarted) => {
+                    tell(one.seat, restarted);
+                    false
+                }
+                Err(_) => true,
+            });
+            wave.first()
+                .map_or(Ok(()), |it| it.outcome(standing).map(drop))
+        })
+        .await?;
+        Ok(())
+    }
+
+    /// Looks at the fleet until `judge` has no more to say against it.
     async fn until(
         &self,
-        otherwise: impl Fn(&Standing) -> String,
-        holds: impl Fn(&Standing) -> bool,
+        mut judge: impl FnMut(&Standing) -> Result<(), String>,
     ) -> Result<Standing> {
-        let (started, mut reminded) = (Instant::now(), Instant::now());
+        let (mut advanced, mut reminded) = (Instant::now(), Instant::now());
+        let mut earlier = Vec::new();
         loop {
             let standing = self.operator.look().await;
-            if holds(&standing) {
+            let Err(why) = judge(&standing) else {
                 return Ok(standing);
+            };
+            let backlogs = Vec::from_iter(standing.boxes.iter().map(|it| it.backlog));
+            if has_shrunk(&earlier, &backlogs) {
+                advanced = Instant::now();
             }
-            let otherwise = otherwise(&standing);
-            if started.elapsed() >= self.patience {
+            earlier = backlogs;
+            if advanced.elapsed() >= self.patience {
                 bail!(
-                    "{otherwise} after {:?}, so nothing more is restarted\n\n{standing}",
+                    "{why} after {:?}, so nothing more is restarted\n\n{standing}",
                     self.patience
                 );
             }
             if reminded.elapsed() >= REMINDER {
                 reminded = Instant::now();
-                eprintln!("still waiting: {otherwise}; `hushvault fleet status` shows why");
+                eprintln!("still waiting: {why}; `hushvault fleet status` shows why");
             }
             tokio::time::sleep(GLANCE).await;
         }
     }
 }
 
+/// Whether some box that answered both times has less left to read or fetch.
+fn has_shrunk(earlier: &[Option<u64>], now: &[Option<u64>]) -> bool {
+    let mut pairs = earlier.iter().zip(now);
+    pairs.any(|(earlier, now)| now.is_some() && now < earlier)
+}
+
+impl Commanded {
+    /// Or why it has none yet.
+    fn outcome(&self, standing: &Standing) -> Result<Restarted, String> {
+        let (seat, now) = (self.seat, &standing.boxes[self.seat]);
+        let is_new = match &self.incarnation {
+            Some(old) => now.incarnation.as_ref() != Some(old),
+            None => now.started > Some(self.at),
+        };
+        if standing.is_vacant(seat) && !standing.swapping {
+            Ok(Restarted::Vacant)
+        } else if now.incarnation.is_some() && !is_new {
+            Err(format!(
+                "box {seat} was not restarted by the command: the same process still answers"
+            ))
+        } else if !now.serves {
+            Err(format!("box {seat} has not come back"))
+        } else if standing.swapping {
+            Err(format!(
+                "box {seat} is back, but the seats are still changing"
+            ))
+        } else {
+            Ok(Restarted::Back(self.at.elapsed()))
+        }
+    }
+}
+
 impl Standing {
-    /// A box that is not ready may still hold a vote, so it too goes only if the others suffice. At an address
+    /// The seats that have a vote, one of each site in turn. A wave then leaves every site most of its boxes.
+    pub fn seats_across_sites(&self) -> Vec<usize> {
+        let (mut seats, mut seen) = (self.seats(), BTreeMap::new());
+        seats.sort_by_cached_key(|seat| {
+            let earlier_in_its_site = seen.entry(self.boxes[*seat].site).or_insert(0);
+            *earlier_in_its_site += 1;
+            *earlier_in_its_site
+        });
+        seats
+    }
+
+    fn is_vacant(&self, seat: usize) -> bool {
+        self.serves && self.boxes[seat].site.is_none()
+    }
+
+    /// The boxes that stay must include a majority that is whole, since those that go may lose their disks.
+    ///
+    /// A box that does not serve may still hold a vote, so it too goes only if the others suffice. At an address
     /// where another box answers, the command might stop one of those others.
-    fn can_do_without(&self, seat: usize, margin: usize) -> bool {
-        let others = self.ready - usize::from(self.boxes[seat].ready && self.boxes[seat].counts);
+    fn can_do_without(&self, away: &[usize], margin: usize) -> bool {
+        let is_any = |test: fn(&BoxStanding) -> bool| away.iter().any(|it| test(&self.boxes[*it]));
+        let staying = || {
+            let seats = (0..).zip(&self.boxes);
+            seats.filter(|(at, it)| it.serves && it.counts && !away.contains(&usize::from(*at)))
+        };
+        let (is_alone, may_vote) = (away.len() == 1, is_any(|it| it.has_vote));
         // Restarting a box that shows no vote is how a lost margin comes back.
-        let margin = if self.boxes[seat].has_vote { margin } else { 0 };
-        let staying = (0..).zip(&self.boxes);
-        let staying = staying.filter(|(at, it)| it.ready && it.counts && usize::from(*at) != seat);
-        let links = staying.map(|(at, it)| (at, it.reaches.clone()));
-        others >= self.majority.saturating_add(margin)
+        let margin = if is_alone && !may_vote { 0 } else { margin };
+        let links = staying().map(|(at, it)| (at, it.reaches.clone()));
+        let outlasts_the_change = match away {
+            [seat] => !may_vote || self.outlasts_the_change(*seat),
+            _ => self.changing.is_none(),
+        };
+        staying().filter(|(_, it)| it.ready).count() >= self.majority
+            && staying().count() >= self.majority.saturating_add(margin)
             && are_connected(self.majority, &links.collect())
             && !self.swapping
-            && (!self.boxes[seat].has_vote || self.outlasts_the_change(seat))
-            && !self.boxes[seat].misplaced
+            && outlasts_the_change
+            && !is_any(|it| it.misplaced)
     }
 
     /// An order on the seats goes on while the command runs, and counts on this box until it has stopped.
@@ -176,111 +307,4 @@ impl Standing {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Five boxes, of which the first few are ready.
-    fn five(ready: usize) -> Standing {
-        let boxes = (0..5)
-            .map(|seat| BoxStanding {
-                counts: true,
-                ready: seat < ready,
-                has_vote: seat < ready,
-                reaches: (0..5).collect(),
-                ..BoxStanding::default()
-            })
-            .collect();
-        Standing {
-            format: None,
-            accounts: None,
-            parked: None,
-            differences: Vec::new(),
-            changing: None,
-            rotation: None,
-            majority: 3,
-            ready,
-            serving: ready,
-            serves: ready >= 3,
-            spare: ready as isize - 3,
-            swapping: false,
-            closed: false,
-            era: 1,
-            boxes,
-        }
-    }
-
-    #[test]
-    fn a_box_goes_only_if_the_others_are_a_majority_with_the_margin() {
-        assert!(five(5).can_do_without(0, 1) && !five(5).can_do_without(0, 2));
-        assert!(five(4).can_do_without(0, 0) && !five(4).can_do_without(0, 1));
-        assert!(five(3).can_do_without(4, 0) && !five(3).can_do_without(0, 0));
-        assert!(!five(2).can_do_without(4, 0));
-    }
-
-    #[test]
-    fn the_one_box_that_connects_the_others_stays() {
-        let mut standing = five(4);
-        for (seat, reaches) in [(0, &[1][..]), (2, &[1, 3]), (3, &[1, 2])] {
-            standing.boxes[seat].reaches = reaches.iter().copied().collect();
-        }
-        assert!(standing.can_do_without(0, 0) && !standing.can_do_without(1, 0));
-    }
-
-    #[test]
-    fn a_box_that_shows_no_vote_needs_no_margin() {
-        let mut standing = five(3);
-        assert!(standing.can_do_without(4, 1));
-        standing.boxes[4].has_vote = true;
-        assert!(!standing.can_do_without(4, 1));
-    }
-
-    #[test]
-    fn only_a_majority_that_answers_without_enough_votes_is_told_of_reopening() {
-        let advice = |answering| {
-            let mut standing = five(2);
-            standing.boxes[..answering]
-                .iter_mut()
-                .for_each(|it| it.incarnation = Some(String::new()));
-            standing.to_string()
-        };
-        assert!(advice(4).contains("reopen") && !advice(2).contains("reopen"));
-    }
-
-    #[test]
-    fn nothing_is_restarted_where_another_box_answers() {
-        let mut standing = five(4);
-        standing.boxes[4].misplaced = true;
-        assert!(!standing.can_do_without(4, 0));
-    }
-
-    #[test]
-    fn a_box_that_an_order_is_about_to_take_away_is_not_counted_on() {
-        let allows = |ready, to_remove: &[Seat], to_replace: &[Seat]| {
-            let changing = Some(crate::ceremony::Progress {
-                to_add: Vec::new(),
-                to_remove: to_remove.into(),
-                to_replace: to_replace.into(),
-                catching_up: Vec::new(),
-                next: None,
-            });
-            Standing {
-                changing,
-                ..five(ready)
-            }
-            .can_do_without(0, 0)
-        };
-        assert!(allows(5, &[], &[1, 2]) && allows(4, &[], &[4]) && !allows(4, &[], &[1]));
-        assert!(allows(5, &[1, 2], &[]) && !allows(4, &[1, 2], &[]));
-    }
-
-    #[test]
-    fn no_box_goes_while_seats_are_changing() {
-        assert!(
-            !Standing {
-                swapping: true,
-                ..five(5)
-            }
-            .can_do_without(0, 0)
-        );
-    }
-}
+mod tests;

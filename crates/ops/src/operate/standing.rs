@@ -80,6 +80,9 @@ pub struct BoxStanding {
     pub halted: bool,
     /// It follows a leader, and has yet to check or fetch records.
     pub catching_up: bool,
+    /// Some measure of what it has yet to read or fetch, if it answers.
+    #[serde(skip)]
+    pub backlog: Option<u64>,
     /// It waits for its disk.
     pub stalled: bool,
     /// The boxes that it could lead by its own links.
@@ -316,6 +319,9 @@ impl BoxStanding {
         Self {
             ready,
             serves: is_serving,
+            backlog: Some(status.total(|log| {
+                log.unchecked_records + log.missing_records + log.missing_ledger_bytes
+            })),
             halted: status.halted.is_some(),
             stalled: status.stall.is_some_and(|it| it != Stall::Keyless),
             catching_up: !status.whole

@@ -111,17 +111,19 @@ async fn no_chip_is_retired_while_a_restart_runs_its_command() {
     let restart = Restart {
         operator,
         margin: 0,
+        at_once: 1,
         patience: PATIENCE,
     };
-    let mut submitting = None;
-    let slowly = async || {
+    let (mut submit, mut submitting) = (Some(submit), None);
+    let slowly = async |_| {
+        let mut submit = submit.take().unwrap();
         submitting = Some(std::thread::spawn(move || run(&mut submit, "")));
         tokio::time::sleep(std::time::Duration::from_secs(5)).await;
         assert_eq!(serial().await, 0);
         rig.boxes()[0].kill();
         rig.boxes()[0].restart()
     };
-    restart.one(0, slowly).await.unwrap();
+    restart.all(&[0], slowly, |_, _| ()).await.unwrap();
     stdout_of(submitting.unwrap().join().unwrap());
     assert_eq!(serial().await, 1);
 }
