@@ -16,7 +16,8 @@ use crate::kernel::segments::Name;
 use crate::policy::mark_of_doubt;
 use crate::process::lower_thread_priority;
 use crate::tuning::{
-    DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_OPEN_FILES, MEASURE_ROOM_EVERY, ROOM_GLANCE,
+    DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_FILES_SYNCED_SINGLY, MAX_OPEN_FILES, MEASURE_ROOM_EVERY,
+    ROOM_GLANCE, SYNCS_AT_ONCE,
 };
 
 /// One thread's view of the folder.
@@ -63,6 +64,36 @@ impl FileDisk {
         let mark = self.folder.join(mark_of_doubt(segment.log.into()));
         let first_page = NonZeroU64::new(rustix::param::page_size() as u64);
         first_page.filter(|_| matches!(mark.try_exists(), Ok(false)))
+    }
+
+    /// Returns whether the file's name may need a sync too.
+    fn sync_contents(&self, name: &str) -> io::Result<bool> {
+        let path = self.folder.join(name);
+        let sync = |file: &File| {
+            file.sync_data().map_err(|error| named(&path, error))?;
+            check_still_at(file, &path)
+        };
+        if let Some(open) = self.open.get(name) {
+            return sync(&open.file).map(|()| !open.name_is_durable);
+        }
+        let file = persist(&path, || unless_missing(open_plain(&path, OFlags::RDWR)))?;
+        file.map_or(Ok(false), |file| sync(&file).map(|()| true))
+    }
+
+    fn note_synced(&mut self, name: &str) {
+        // The scrub must see what bears that name now, and not the file that once did.
+        if Name::parse(name).is_some() {
+            self.open.remove(name);
+        } else if let Some(open) = self.open.get_mut(name) {
+            (open.unsynced, open.name_is_durable) = (false, true);
+        }
+    }
+
+    fn sync_volume(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        return File::open(&self.folder).is_ok_and(|it| rustix::fs::syncfs(it).is_ok());
+        #[cfg(not(target_os = "linux"))]
+        false
     }
 
     fn for_writing(&mut self, name: &str) -> io::Result<&mut OpenFile> {
@@ -133,22 +164,32 @@ impl Disk for FileDisk {
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        let (folder, path) = (self.folder.clone(), self.folder.join(name));
-        if !self.open.contains_key(name) && !persist(&path, || path.try_exists())? {
-            return Ok(());
+        if self.sync_contents(name)? {
+            sync_names_in(&self.folder)?;
         }
-        let open = self.for_writing(name)?;
-        open.file.sync_data().map_err(|error| named(&path, error))?;
-        open.check_still_at(&path)?;
-        if !open.name_is_durable {
-            sync_names_in(&folder)?;
-        }
-        (open.unsynced, open.name_is_durable) = (false, true);
-        // The scrub must see what bears that name now, and not the file that once did.
-        if Name::parse(name).is_some() {
-            self.open.remove(name);
-        }
+        self.note_synced(name);
         Ok(())
+    }
+
+    /// The files share one sync of the folder.
+    fn sync_each(&mut self, names: &[String]) -> Vec<io::Result<()>> {
+        // The volume's sync may not tell of an earlier failure in what this view has written.
+        let is_ours = |name| self.open.contains_key(name);
+        if names.len() > MAX_FILES_SYNCED_SINGLY && !names.iter().any(is_ours) && self.sync_volume()
+        {
+            return names.iter().map(|_| Ok(())).collect();
+        }
+        let contents = at_once(names, |name| self.sync_contents(name));
+        let has_new_names = contents.iter().any(|it| matches!(it, Ok(true)));
+        let folder = has_new_names.then(|| sync_names_in(&self.folder));
+        let end = |(name, is_new): (&String, io::Result<bool>)| {
+            if let (true, Some(Err(error))) = (is_new?, &folder) {
+                return Err(io::Error::new(error.kind(), error.to_string()));
+            }
+            self.note_synced(name);
+            Ok(())
+        };
+        names.iter().zip(contents).map(end).collect()
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -164,12 +205,6 @@ impl Disk for FileDisk {
             thread::Builder::new().name("store".into()).spawn(free).ok();
         }
         Ok(())
-    }
-
-    #[cfg(target_os = "linux")]
-    fn sync_all_instead_of(&mut self, files: usize) -> bool {
-        let sync = |folder| rustix::fs::syncfs(folder).is_ok();
-        files > crate::tuning::MAX_FILES_SYNCED_SINGLY && File::open(&self.folder).is_ok_and(sync)
     }
 
     #[cfg(target_os = "linux")]
@@ -242,20 +277,35 @@ pub fn free_bytes(folder: &Path) -> Option<u64> {
     Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-impl OpenFile {
-    /// Syncing a file that has lost its name succeeds, yet keeps nothing. We must not acknowledge on that.
-    fn check_still_at(&self, path: &Path) -> io::Result<()> {
-        let ours = persist(path, || self.file.metadata())?;
-        let named = persist(path, || unless_missing(fs::metadata(path)))?
-            .map(|named| (named.dev(), named.ino()));
-        if named != Some((ours.dev(), ours.ino())) {
-            let path = path.display();
-            return Err(io::Error::other(format!(
-                "{path} was removed or replaced while in use"
-            )));
-        }
-        Ok(())
+/// Syncing a file that has lost its name succeeds, yet keeps nothing. We must not acknowledge on that.
+fn check_still_at(file: &File, path: &Path) -> io::Result<()> {
+    let ours = persist(path, || file.metadata())?;
+    let named = persist(path, || unless_missing(fs::metadata(path)))?
+        .map(|named| (named.dev(), named.ino()));
+    if named != Some((ours.dev(), ours.ino())) {
+        let path = path.display();
+        return Err(io::Error::other(format!(
+            "{path} was removed or replaced while in use"
+        )));
     }
+    Ok(())
+}
+
+/// For calls that only wait for the disk. This thread makes those for which it gets no other.
+fn at_once<T: Send>(names: &[String], call: impl Fn(&str) -> T + Sync) -> Vec<T> {
+    let run = |part: &[String]| Vec::from_iter(part.iter().map(|name| call(name)));
+    thread::scope(|scope| {
+        let parts = names.chunks(names.len().div_ceil(SYNCS_AT_ONCE).max(1));
+        let threads = Vec::from_iter(parts.map(|part| {
+            let thread = thread::Builder::new().name("store".into());
+            thread.spawn_scoped(scope, || run(part)).map_err(|_| part)
+        }));
+        let results = threads.into_iter().flat_map(|thread| match thread {
+            Ok(thread) => thread.join().expect("a panic ends the process"),
+            Err(part) => run(part),
+        });
+        results.collect()
+    })
 }
 
 fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -288,6 +338,34 @@ mod tests {
         }
         assert_eq!(disk.list_in_parts().count(), 4);
         assert_eq!(disk.list().unwrap(), ["a", "b"]);
+    }
+
+    #[test]
+    fn each_of_many_files_has_its_own_result_and_none_is_created() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = FileDisk::open(folder.path()).unwrap();
+        let names = Vec::from_iter((0..3 * SYNCS_AT_ONCE + 1).map(|it| it.to_string()));
+        let path = |number: usize| folder.path().join(&names[number]);
+        (1..50).for_each(|it| disk.write(&names[it], 0, b"ours").unwrap());
+        (50..names.len()).for_each(|it| fs::write(path(it), "theirs").unwrap());
+        for number in [7, 70] {
+            fs::remove_file(path(number)).unwrap();
+        }
+        fs::create_dir(path(70)).unwrap();
+        let results = disk.sync_each(&names);
+        let failed = (0..names.len()).filter(|it| results[*it].is_err());
+        assert_eq!(Vec::from_iter(failed), [7, 70]);
+        let unsynced = disk.open.iter().filter(|(_, it)| it.unsynced);
+        assert_eq!(Vec::from_iter(unsynced.map(|it| it.0)), ["7"]);
+        assert!(!path(0).exists());
+    }
+
+    #[test]
+    fn no_sync_of_a_group_waits_for_another() {
+        let names = vec![String::new(); SYNCS_AT_ONCE];
+        let all_have_begun = std::sync::Barrier::new(names.len());
+        let leaders = at_once(&names, |_| all_have_begun.wait().is_leader());
+        assert_eq!(leaders.into_iter().filter(|it| *it).count(), 1);
     }
 
     #[test]

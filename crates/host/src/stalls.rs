@@ -117,6 +117,23 @@ impl<D: Disk> PatientDisk<D> {
         let first = self.watch.during(|| call(&mut self.disk));
         first.or_else(|error| self.until_room(file, error, call))
     }
+
+    /// A sync that fails may drop what it was to keep, and the next would then succeed without it. So it is tried
+    /// again only after all of that has been written again. What another process left unsynced is dropped from the
+    /// cache, and so reads as the disk has it.
+    fn end_sync(&mut self, file: &str, first: io::Result<()>) -> io::Result<()> {
+        let Unsynced { writes, .. } = self.unsynced.remove(file).unwrap_or_default();
+        let again = |disk: &mut D| {
+            disk.uncache(file)?;
+            for (offset, bytes) in &writes {
+                disk.write(file, *offset, bytes)?;
+            }
+            disk.sync(file)
+        };
+        let synced = first.or_else(|error| self.until_room(file, error, again));
+        // A start does not read a journal that it cannot sync.
+        synced.inspect_err(|error| self.failed_reads.note(file, (0, 1), error))
+    }
 }
 
 impl<D: Disk> Disk for PatientDisk<D> {
@@ -150,32 +167,21 @@ impl<D: Disk> Disk for PatientDisk<D> {
         self.with_room(file, |disk| disk.write(file, offset, bytes))
     }
 
-    /// A sync that fails may drop what it was to keep, and the next would then succeed without it. So it is tried
-    /// again only after all of that has been written again. What another process left unsynced is dropped from the
-    /// cache, and so reads as the disk has it.
     fn sync(&mut self, file: &str) -> io::Result<()> {
-        let Unsynced { writes, .. } = self.unsynced.remove(file).unwrap_or_default();
-        let again = |disk: &mut D| {
-            disk.uncache(file)?;
-            for (offset, bytes) in &writes {
-                disk.write(file, *offset, bytes)?;
-            }
-            disk.sync(file)
-        };
         let first = self.watch.during(|| self.disk.sync(file));
-        let synced = first.or_else(|error| self.until_room(file, error, again));
-        // A start does not read a journal that it cannot sync.
-        synced.inspect_err(|error| self.failed_reads.note(file, (0, 1), error))
+        self.end_sync(file, first)
+    }
+
+    fn sync_each(&mut self, files: &[String]) -> Vec<io::Result<()>> {
+        let results = self.watch.during(|| self.disk.sync_each(files));
+        let end = |(file, first): (&String, _)| self.end_sync(file, first);
+        files.iter().zip(results).map(end).collect()
     }
 
     fn remove(&mut self, file: &str) -> io::Result<()> {
         self.unsynced.remove(file);
         // Where files are copied on write, even this takes room.
         self.with_room(file, |disk| disk.remove(file))
-    }
-
-    fn sync_all_instead_of(&mut self, files: usize) -> bool {
-        self.watch.during(|| self.disk.sync_all_instead_of(files))
     }
 
     fn uncache(&mut self, file: &str) -> io::Result<()> {

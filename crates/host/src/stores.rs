@@ -184,8 +184,9 @@ impl<D: Disk> Disk for PacedDisk<D> {
         self.disk.remove(file)
     }
 
-    fn sync_all_instead_of(&mut self, files: usize) -> bool {
-        self.disk.sync_all_instead_of(files)
+    fn sync_each(&mut self, files: &[String]) -> Vec<io::Result<()>> {
+        self.unsynced_bytes = 0;
+        self.disk.sync_each(files)
     }
 
     fn uncache(&mut self, file: &str) -> io::Result<()> {

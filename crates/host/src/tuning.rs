@@ -29,7 +29,9 @@ pub const DRAIN_POLL: Duration = Duration::from_millis(10);
 pub const OWN_FILES: usize = 160;
 /// Past this many open files, those with nothing to sync are closed.
 pub const MAX_OPEN_FILES: usize = 32;
-/// A start syncs each file in about half a millisecond. With more it syncs the volume, and so waits for others' writes too.
+/// So many files are synced at once, each by a thread and with a descriptor of its own.
+pub const SYNCS_AT_ONCE: usize = 32;
+/// They take as long as 32 syncs in a row. With more a start syncs the volume, and so waits for others' writes too.
 pub const MAX_FILES_SYNCED_SINGLY: usize = 1000;
 /// Threads for reading records that are not in the page cache.
 pub const DISK_READERS: usize = 32;

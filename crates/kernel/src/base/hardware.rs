@@ -123,9 +123,9 @@ pub trait Disk {
     /// Makes the file's name and contents survive a power cut. A missing file needs nothing.
     fn sync(&mut self, file: &str) -> io::Result<()>;
     fn remove(&mut self, file: &str) -> io::Result<()>;
-    /// Syncs every file at once, and says so, if that is quicker than syncing so many one by one.
-    fn sync_all_instead_of(&mut self, _files: usize) -> bool {
-        false
+    /// The same for many files, with a result for each. A real disk syncs them all at once.
+    fn sync_each(&mut self, files: &[String]) -> Vec<io::Result<()>> {
+        files.iter().map(|file| self.sync(file)).collect()
     }
     /// Later reads of what has been synced come from the disk itself, and from no cache.
     fn uncache(&mut self, _file: &str) -> io::Result<()> {

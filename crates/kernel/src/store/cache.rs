@@ -11,10 +11,9 @@ use crate::store::segments::Overwrite;
 /// It also finishes any overwrite that was cut short.
 pub fn distrust_the_cache(disk: &mut impl Disk) -> io::Result<()> {
     let files = disk.list()?;
-    let are_synced = disk.sync_all_instead_of(files.len());
+    // Whatever a failure here has lost is then missed, as any damage is. A file that does not open reads as damage too.
+    disk.sync_each(&files);
     for file in files {
-        // Whatever a failure here has lost is then missed, as any damage is. A file that does not open reads as damage too.
-        let _ = (!are_synced).then(|| disk.sync(&file));
         let _ = disk.uncache(&file);
     }
     Overwrite::finish_all(disk)
