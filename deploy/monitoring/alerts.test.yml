@@ -138,6 +138,16 @@ tests:
       - {expr: *firing, eval_time: 3m, exp_samples: [{labels: '{alertname="LedgersDiffer"}', value: 1}]}
       - {expr: *firing, eval_time: 16m, exp_samples: []}
 
+  - name: the syncs of one volume take 4 ms, then 6, and then 4 again
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_syncs_total{instance="a",volume="chip"}', values: 0+5000x70}
+      - {series: 'hushvault_sync_seconds_total{instance="a",volume="chip"}', values: 0+20x29 610+30x29 1500+20x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+      - {expr: *firing, eval_time: 55m, exp_samples: [{labels: '{alertname="SyncsSlow"}', value: 1}]}
+      - {expr: *firing, eval_time: 68m, exp_samples: []}
+
   - name: merges fall behind, and catch up
     interval: 1m
     input_series:

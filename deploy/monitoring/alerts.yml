@@ -124,6 +124,14 @@ groups:
           summary: Two boxes have applied the same entries with different results. Keep the disks, and run `hushvault fleet status`.
           runbook: docs/runbook.md#ledgers-that-differ
 
+      - alert: SyncsSlow
+        expr: rate(hushvault_sync_seconds_total[5m]) / rate(hushvault_syncs_total[5m]) > 0.005
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A sync on one of a box's volumes takes over 5 ms, and a call waits for three.
+          runbook: docs/runbook.md#slow-syncs
+
       - alert: RestartGettingSlow
         expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 3e9
         labels: {severity: ticket}

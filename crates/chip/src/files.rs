@@ -5,8 +5,9 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hushvault_kernel::encode;
 use rustix::fs::{Mode, OFlags};
@@ -14,6 +15,8 @@ use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
+
+use crate::lock;
 
 /// More than any chip's file or certificate has.
 const MAX_BYTES: u64 = 2 << 20;
@@ -41,6 +44,15 @@ pub fn open_plain_by(
     }
 }
 
+/// Later reads show what is durable. A predecessor may have died before its sync, or after one that failed, whose bytes
+/// Linux keeps in its cache and never writes.
+pub(crate) fn distrust_the_cache(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}
+
 pub(crate) fn read_small(file: &File) -> io::Result<Zeroizing<Vec<u8>>> {
     let mut bytes = Zeroizing::new(vec![0; file.metadata()?.len().min(MAX_BYTES) as usize]);
     file.read_exact_at(&mut bytes, 0).map(|()| bytes)
@@ -63,6 +75,29 @@ static WAITS_FOR_ROOM: AtomicUsize = AtomicUsize::new(0);
 
 pub fn chip_waits_for_room() -> bool {
     WAITS_FOR_ROOM.load(Relaxed) > 0
+}
+
+/// How many syncs this process has made on one volume, and how long they took in all.
+pub struct SyncTimes(Mutex<(u64, Duration)>);
+
+/// Of the chip's file of marks.
+pub static CHIP_SYNCS: SyncTimes = SyncTimes::none();
+
+impl SyncTimes {
+    pub const fn none() -> Self {
+        Self(Mutex::new((0, Duration::ZERO)))
+    }
+
+    pub fn sync(&self, file: &File) -> io::Result<()> {
+        let (began, result) = (Instant::now(), file.sync_data());
+        let (count, time) = &mut *lock(&self.0);
+        (*count, *time) = (*count + 1, *time + began.elapsed());
+        result
+    }
+
+    pub fn totals(&self) -> (u64, Duration) {
+        *lock(&self.0)
+    }
 }
 
 pub fn is_full(error: &io::Error) -> bool {

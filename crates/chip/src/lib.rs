@@ -3,6 +3,7 @@
 //! Whoever holds a chip through this crate has its secrets. So a box's host does not depend on it, and only
 //! `hushvault-platform` does. The tools use it to make chips and to check evidence, and the tests to attack them.
 
+mod blocks;
 pub mod certificates;
 mod error;
 pub mod files;
@@ -86,8 +87,8 @@ impl HeldChip {
     }
 
     /// The key that a blank chip asks for the secrets with. It is the same at every start, and no earlier copy has it.
-    pub fn claimant(&self) -> Result<SigningKey> {
-        match &self.kind {
+    pub fn claimant(&mut self) -> Result<SigningKey> {
+        match &mut self.kind {
             Kind::StandIn(file) => file.claimant(&self.path, &self.device),
             Kind::Tpm(_) => Ok(self.device.key.clone()),
         }
@@ -156,6 +157,13 @@ impl Chip for HeldChip {
             Kind::Tpm(tpm) => tpm.anchor().regain(),
         };
         regained.map_err(io::Error::other)
+    }
+
+    fn intend(&mut self, marks: Marks) {
+        match &mut self.kind {
+            Kind::StandIn(file) => file.marks.intend(marks),
+            Kind::Tpm(tpm) => tpm.anchor().intend(marks),
+        }
     }
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {

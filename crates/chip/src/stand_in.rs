@@ -2,12 +2,12 @@
 //!
 //! | offset | holds |
 //! |---|---|
-//! | 0, 4096 | two copies of the marks |
+//! | 0, 4096 | the final copies of the marks |
 //! | 2048, 6144 | two copies of the salt of its claim, written at its first start |
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
 //! | 65536 | in a founder, a block for each seat, with the claim that it gave the secrets to |
-//! | 1114112, 1118208 | zeros, where release 0.2.0 had a twin of each copy of the marks |
+//! | 1114112, 1118208 | the intent of the marks, and zeros. Release 0.2.0 had a twin of each final copy there |
 //! | 1122304, 1187840 | two copies of the epochs' keys, which each change overwrites |
 //!
 //! The factory writes the device in the clear. A box that has a [`ChipKey`] seals it at its first start, and then seals
@@ -32,7 +32,8 @@ use zeroize::Zeroizing;
 use crate::certificates::SigningKey;
 use crate::error::{ChipError, Result};
 use crate::files::{
-    CHECKSUM, create_private, open_plain, pack, read_plain, read_small, sync_folder, unpack,
+    CHECKSUM, create_private, distrust_the_cache, open_plain, pack, read_plain, read_small,
+    sync_folder, unpack,
 };
 use crate::home::Home;
 use crate::marks::{BLOCK, MarksFile};
@@ -143,10 +144,7 @@ impl HeldChip {
             key,
         };
         stand_in.mend_keyring(path, &bytes)?;
-        // The last run may have ended between the two writes of an update. Marks that are in doubt stay as they are.
-        if !stand_in.marks.current().lost && !stand_in.marks.trailer.may_lack_a_rise {
-            stand_in.marks.update(|_| ())?;
-        }
+        stand_in.marks.mend()?;
         Ok(Self {
             device,
             path: path.into(),
@@ -158,7 +156,7 @@ impl HeldChip {
 
 impl StandIn {
     /// The salt is durable before anyone sees the key. With the factory's file and the salt, it still takes the `ChipKey`.
-    pub fn claimant(&self, path: &Path, device: &Device) -> Result<SigningKey> {
+    pub fn claimant(&mut self, path: &Path, device: &Device) -> Result<SigningKey> {
         let bytes = read_plain(path).map_err(ChipError::at(path))?;
         let copies = SALTS.map(|at| Some(unpack::<[u8; 32]>(CHECKSUM, bytes.get(at..)?)?.0));
         let salt = copies[0].or(copies[1]).unwrap_or_else(crate::random);
@@ -289,7 +287,6 @@ fn hold(path: &Path, patience: Duration) -> Result<File> {
             TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(20)),
         }
     }
-    // A predecessor may have died between writing the marks and syncing them. What we read must be durable.
-    file.sync_data().map_err(failed)?;
+    distrust_the_cache(&file).map_err(failed)?;
     Ok(file)
 }

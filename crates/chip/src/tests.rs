@@ -1,5 +1,6 @@
 //! The stand-in. The TPM's tests need the lab's emulator, and are in `crates/cli/tests/fleet/hostile/tpm`.
 
+mod cuts;
 pub mod fixtures;
 mod marks;
 
@@ -18,11 +19,19 @@ use crate::stand_in::TWINS;
 
 const COPIES: [usize; 4] = [0, BLOCK, TWINS, TWINS + BLOCK];
 
-type Writes = Vec<(usize, Vec<u8>)>;
+/// A copy as every release has it: its writes, its count, whether it is lost, and the marks.
+type Released = (u64, u64, bool, Marks);
+
+/// The places that one sync covers, and the bytes that each got.
+type Sync = (Vec<usize>, Vec<u8>);
 
 thread_local! {
-    /// This thread's, to any file of marks. A sync follows each.
-    pub static WRITES: std::cell::RefCell<Writes> = Default::default();
+    /// Those that this thread has begun, of any file of marks.
+    static SYNCS: std::cell::RefCell<Vec<Sync>> = Default::default();
+}
+
+pub fn note_sync(places: &[usize], bytes: &[u8]) {
+    SYNCS.with_borrow_mut(|all| all.push((places.into(), bytes.into())));
 }
 
 fn marks(era: u32, index: u64) -> Marks {
@@ -253,9 +262,9 @@ fn a_damaged_chip_is_an_error_and_never_a_blank_one() {
         places.iter().for_each(|at| bytes[*at] ^= 1);
         bytes
     };
-    let last = sound.iter().rposition(|it| *it != 0).unwrap();
+    let last = sound[..TWINS].iter().rposition(|it| *it != 0).unwrap();
     for bytes in [
-        flipped(&[9, BLOCK + 9]),
+        flipped(&[9, BLOCK + 9, TWINS + 9]),
         flipped(&[2 * BLOCK + 50]),
         flipped(&[last]),
         sound[..last].into(),

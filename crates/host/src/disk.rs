@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use hushvault_platform::{is_shortage, open_plain};
+use hushvault_platform::{SyncTimes, is_shortage, open_plain};
 use rustix::fs::OFlags;
 
 use crate::kernel::hardware::{Disk, Listing};
@@ -19,6 +19,9 @@ use crate::tuning::{
     DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_FILES_SYNCED_SINGLY, MAX_OPEN_FILES, MEASURE_ROOM_EVERY,
     ROOM_GLANCE, SYNCS_AT_ONCE,
 };
+
+/// Of the journal, for which every acknowledgement waits. The store's files are larger, and would hide it.
+pub static JOURNAL_SYNCS: SyncTimes = SyncTimes::none();
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -70,7 +73,11 @@ impl FileDisk {
     fn sync_contents(&self, name: &str) -> io::Result<bool> {
         let path = self.folder.join(name);
         let sync = |file: &File| {
-            file.sync_data().map_err(|error| named(&path, error))?;
+            let synced = match name.starts_with("journal-") {
+                true => JOURNAL_SYNCS.sync(file),
+                false => file.sync_data(),
+            };
+            synced.map_err(|error| named(&path, error))?;
             check_still_at(file, &path)
         };
         if let Some(open) = self.open.get(name) {

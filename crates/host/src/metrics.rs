@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 
-use hushvault_platform::{Curves, curves};
+use hushvault_platform::{CHIP_SYNCS, Curves, curves};
 use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -12,6 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use strum::VariantArray;
 
+use crate::disk::JOURNAL_SYNCS;
 use crate::kernel::budget::Budget;
 use crate::kernel::{LogStatus, Status};
 use crate::policy::RoundTrip;
@@ -123,6 +124,7 @@ impl Metrics {
         let mut text = String::new();
         encode(&mut text, &self.registry)
             .and_then(|()| encode(&mut text, &process()))
+            .and_then(|()| encode(&mut text, &syncs()))
             .and_then(|()| encode(&mut text, &gauges(status, &self.disk)))
             .and_then(|()| encode(&mut text, &distances(status, trips)))
             .expect("writing to memory cannot fail");
@@ -144,6 +146,21 @@ fn process() -> Registry {
         add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory")
             .set(resident_bytes as i64);
         add::<Gauge>(&mut registry, "open_fds", "Open files and sockets").set(open_files as i64);
+    }
+    registry
+}
+
+/// A commit waits for one on each volume at once, and then for another on the chip's.
+fn syncs() -> Registry {
+    type ByVolume<N> = Family<Label, Counter<N>>;
+    let mut registry = Registry::with_prefix("hushvault");
+    let r = &mut registry;
+    let counts: ByVolume<u64> = add(r, "syncs", "Syncs of the journal and of the marks");
+    let seconds: ByVolume<f64> = add(r, "sync_seconds", "Time that those syncs took");
+    for (volume, syncs) in [("disk", &JOURNAL_SYNCS), ("chip", &CHIP_SYNCS)] {
+        let (volume, (count, time)) = (&[("volume", volume)], syncs.totals());
+        counts.get_or_create(volume).inc_by(count);
+        seconds.get_or_create(volume).inc_by(time.as_secs_f64());
     }
     registry
 }

@@ -25,7 +25,7 @@ use std::time::Duration;
 use std::time::{Instant, SystemTime};
 
 pub use hushvault_chip::files::{
-    chip_waits_for_room, is_full, is_shortage, open_plain, open_plain_by,
+    CHIP_SYNCS, SyncTimes, chip_waits_for_room, is_full, is_shortage, open_plain, open_plain_by,
 };
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::Claim;
@@ -177,7 +177,7 @@ impl Platform {
 
     /// Asks the box at the other end for its fleet's secrets.
     pub async fn ask_to_join(&self, tcp: TcpStream) -> Result<Offer, LinkError> {
-        let claimant = lock(&self.blank).as_ref().map(HeldChip::claimant);
+        let claimant = lock(&self.blank).as_mut().map(HeldChip::claimant);
         hello::ask_to_join(&self.tls, &claimant.ok_or(ChipError::NotBlank)??, tcp).await
     }
 

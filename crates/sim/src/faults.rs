@@ -352,6 +352,9 @@ impl World {
                 }
                 if fault.tampers() {
                     self.tamper(fault, index, backup);
+                    if self.machines[index].hardware.spoil_final_marks() {
+                        self.note("a chip had only the intent of its marks left");
+                    }
                 }
                 self.lasts(FaultEvent::Restart(index));
             }

@@ -37,6 +37,8 @@ pub struct Hardware(Rc<RefCell<State>>);
 struct State {
     identity: Rc<Identity>,
     marks: Marks,
+    /// Of a rise that has begun. A start believes it only if both final copies of the marks are spoiled.
+    intent: Option<Marks>,
     keyring: Keyring,
     /// As a TPM that lost power with no warning: the true marks, which the operator may have kept back.
     inexact: Option<[Position; LOGS]>,
@@ -99,6 +101,7 @@ impl Hardware {
         let state = State {
             identity,
             marks,
+            intent: None,
             keyring: Keyring::default(),
             inexact: None,
             has_lost_its_marks: false,
@@ -178,6 +181,13 @@ impl Hardware {
         self.0.borrow_mut().marks.logs[log] = Position::default();
     }
 
+    /// For a box that has died. Returns whether its marks are now those of a batch that its journal may lack.
+    pub fn spoil_final_marks(&self) -> bool {
+        let state = &mut *self.0.borrow_mut();
+        let intent = state.intent.take();
+        intent.inspect(|intent| state.marks = *intent).is_some()
+    }
+
     /// After this many operations, every operation on the disk and the chip fails. Reads neither count nor fail.
     pub fn fail_after(&self, operations: usize) {
         self.0.borrow_mut().fuse = Some(operations);
@@ -204,7 +214,7 @@ impl Hardware {
 
     pub fn mend(&self) {
         let mut state = self.0.borrow_mut();
-        (state.fuse, state.loses_writes) = (None, false);
+        (state.fuse, state.loses_writes, state.intent) = (None, false, None);
     }
 
     /// Each file loses its unsynced writes, keeps them, or keeps torn pieces of some, in any order. Or else some of
@@ -411,13 +421,18 @@ impl Chip for Hardware {
         self.operate(|state| (state.inexact, state.has_lost_its_marks) = (None, false))
     }
 
+    fn intend(&mut self, marks: Marks) {
+        let state = &mut *self.0.borrow_mut();
+        state.intent = (marks.era == state.marks.era).then_some(marks);
+    }
+
     fn raise(&mut self, marks: Marks) -> io::Result<()> {
         self.operate(|state| {
             let old = state.marks;
             let lowered =
                 marks.era < old.era || marks.logs.iter().zip(old.logs).any(|(new, old)| *new < old);
             assert!(!lowered, "a mark went down, from {old:?} to {marks:?}");
-            state.marks = marks;
+            (state.marks, state.intent) = (marks, None);
         })?;
         // The call may also fail after it has taken effect.
         self.operate(|_| ())

@@ -8,9 +8,6 @@ use crate::files::unpack;
 /// The blocks at `COPIES`.
 type Blocks = [Vec<u8>; 4];
 
-/// A copy as both releases have it: its writes, its count, whether it is lost, and the marks.
-type Released = (u64, u64, bool, Marks);
-
 impl TestChip {
     pub(super) fn member() -> Self {
         let chip = Self::new(&Factory::generate());
@@ -47,6 +44,7 @@ impl TestChip {
     fn rises(&self) -> [(Marks, Blocks); 3] {
         let mut held = self.hold().unwrap();
         [1, 2, 300].map(|index| {
+            held.intend(marks(1, index));
             held.raise(marks(1, index)).unwrap();
             (held.marks(), self.blocks())
         })
@@ -189,38 +187,49 @@ fn both_releases_read_the_latest_marks_and_what_they_then_write_is_kept() {
 #[test]
 fn a_start_writes_the_current_copy_again_though_it_reads_as_sound() {
     let chip = TestChip::member();
-    let [.., (_, blocks)] = chip.rises();
+    let [.., (raised, blocks)] = chip.rises();
     let (file, never) = (chip.put(&blocks), std::time::UNIX_EPOCH);
     file.set_modified(never).unwrap();
-    crate::marks::MarksFile::new(&chip.path, file, TWINS, CHECKSUM, 0).unwrap();
-    assert!(chip.blocks() == blocks);
+    SYNCS.take();
+    assert_eq!(chip.hold().unwrap().marks(), raised);
+    let places = Vec::from_iter(SYNCS.take().into_iter().map(|it| it.0));
+    assert_eq!(places, [[0], [BLOCK], [TWINS]]);
     assert_ne!(fs::metadata(&chip.path).unwrap().modified().unwrap(), never);
 }
 
 /// A sync that fails leaves its bytes in the cache, and anything on the disk. No later sync writes them.
 #[test]
 fn a_failed_sync_a_restart_and_a_power_cut_in_any_write_lose_no_marks() {
-    let write = |blocks: &mut Blocks, (at, bytes): &(usize, Vec<u8>)| {
-        blocks[at / BLOCK][..bytes.len()].copy_from_slice(bytes)
+    let copies = |(places, _): &Sync| {
+        let copy = |at| COPIES.iter().position(|it| it == at).unwrap();
+        Vec::from_iter(places.iter().map(copy))
     };
-    let writes_to_marks = || Vec::from_iter(WRITES.take().into_iter().filter(|it| it.0 <= BLOCK));
-    for failed in 0..2 {
+    let write = |blocks: &mut Blocks, sync: &Sync| {
+        for copy in copies(sync) {
+            blocks[copy][..sync.1.len()].copy_from_slice(&sync.1)
+        }
+    };
+    for (is_plain, failed) in [(false, 0), (false, 1), (false, 2), (true, 0), (true, 1)] {
         let chip = TestChip::member();
         let mut held = chip.hold().unwrap();
         held.raise(marks(1, 1)).unwrap();
-        let (mut cache, _) = (chip.blocks(), WRITES.take());
+        let (mut cache, _) = (chip.blocks(), SYNCS.take());
+        if is_plain {
+            held.intend(marks(1, 2));
+        }
         held.raise(marks(1, 2)).unwrap();
         drop(held);
-        let writes = writes_to_marks();
-        writes[..=failed]
-            .iter()
-            .for_each(|it| write(&mut cache, it));
-        let mut disk = spoiled(&cache, &[writes[failed].0 / BLOCK], 0x55);
+        let syncs = SYNCS.take();
+        syncs[..=failed].iter().for_each(|it| write(&mut cache, it));
+        let mut disk = spoiled(&cache, &copies(&syncs[failed]), 0x55);
 
         chip.put(&cache);
-        chip.hold().unwrap().raise(marks(1, 3)).unwrap();
-        for next in writes_to_marks() {
-            let read = chip.start_on(&spoiled(&disk, &[next.0 / BLOCK], 0x55));
+        let mut held = chip.hold().unwrap();
+        held.intend(marks(1, 3));
+        held.raise(marks(1, 3)).unwrap();
+        drop(held);
+        for next in SYNCS.take() {
+            let read = chip.start_on(&spoiled(&disk, &copies(&next), 0x55));
             let is_kept = (1..=3).any(|index| read == Some(marks(1, index)));
             assert!(is_kept, "sync {failed} failed, and left {read:?}");
             write(&mut disk, &next);

@@ -17,7 +17,7 @@ use super::keeper::{Keeper, LastWrite};
 use super::keyring::SealedKeyring;
 use super::{Bus, Root};
 use crate::error::{ChipError, Result};
-use crate::files::{open_plain, sync_folder};
+use crate::files::{distrust_the_cache, open_plain, sync_folder};
 use crate::lock;
 use crate::marks::{BLOCK, MarksCopy, MarksFile};
 
@@ -122,9 +122,12 @@ impl Anchor {
         let place = LastWrite::of(&root);
         let last = place.read(tpm)?.filter(|last| last.is_believed(count));
         let mut file = open_marks(&bus.path, &root, count)?;
-        if let Some(last) = last {
-            file.raise(last.marks)?;
-            file.update(|copy| (copy.count, copy.lost) = (last.count, false))?;
+        match last {
+            Some(last) => file.update(|copy| {
+                *copy = copy.raised(last.marks);
+                (copy.count, copy.lost) = (last.count, false);
+            })?,
+            None => file.mend()?,
         }
         let marks = LiveMarks {
             file,
@@ -195,6 +198,14 @@ impl Anchor {
             self.promise(tpm, |promises| promises.has_keyring = true)?;
         }
         Ok(())
+    }
+
+    /// The keeper hears nothing of it, or a box that died before its journal's sync would leave exact marks that no disk
+    /// reaches. A start's first rise changes the count, and so is no plain one.
+    pub fn intend(&self, marks: Marks) {
+        if self.has_left_the_start() {
+            lock(&self.marks).file.intend(marks);
+        }
     }
 
     /// It calls the TPM only for a new era, and for a start's first rise.
@@ -355,7 +366,7 @@ impl Anchor {
 fn open_marks(chip: &Path, root: &Root, count: u64) -> Result<MarksFile> {
     let path = chip.with_added_extension("marks");
     let file = open_plain(&path, OFlags::RDWR | OFlags::CREATE).map_err(ChipError::at(&path))?;
-    sync_folder(&path).map_err(ChipError::at(&path))?;
+    (distrust_the_cache(&file).and_then(|()| sync_folder(&path))).map_err(ChipError::at(&path))?;
     let key = root.derive("hushvault 1 tpm marks");
     MarksFile::new(&path, file, 2 * BLOCK, &key, count)
 }

@@ -82,6 +82,9 @@ pub trait Chip {
     fn regain(&mut self) -> io::Result<()> {
         Ok(())
     }
+    /// Says what the next rise will be, so that half of its work overlaps the journal's sync. It does not wait, and the
+    /// marks stay as they are, also through a power cut that leaves one of their copies sound.
+    fn intend(&mut self, _: Marks) {}
     /// Durable when it returns. A power cut during the call leaves the old marks or the new.
     fn raise(&mut self, marks: Marks) -> io::Result<()>;
     /// For a chip whose marks can be put back: begins to make every copy of lower ones worthless. It does not wait.

@@ -255,13 +255,16 @@ impl<D: Disk, C: Chip> Journal<D, C> {
                 "the chip has promised to acknowledge nothing from this era",
             ));
         }
+        let mut marks = Marks { era, ..before };
+        edits.iter().for_each(|edit| raise(&mut marks.logs, edit));
+        if marks != before {
+            self.chip.intend(marks);
+        }
         self.append(edits)?;
         if !next_segment.is_empty() {
             self.older.extend(self.current.take());
             self.append(next_segment)?;
         }
-        let mut marks = Marks { era, ..before };
-        edits.iter().for_each(|edit| raise(&mut marks.logs, edit));
         if marks != before {
             self.chip.raise(marks)?;
         }
