@@ -1,7 +1,7 @@
 //! What a box counts. Every label comes from a short list of our own, never from a request.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hushvault_platform::{CHIP_SYNCS, Curves, curves};
 use hushvault_protocol::wire::Hint;
@@ -16,7 +16,7 @@ use crate::disk::JOURNAL_SYNCS;
 use crate::kernel::budget::Budget;
 use crate::kernel::{LogStatus, Status};
 use crate::policy::RoundTrip;
-use crate::policy::admission::Rank;
+use crate::policy::admission::{COUNTS_BYTES, Rank};
 use crate::process::ProcessUsage;
 
 /// Finest around one trip between sites, which is what a try should take.
@@ -369,6 +369,16 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
         "unsaved_ledger_bytes",
         "Blocks that a restart would replay",
         total(|log| log.unsaved_ledger_bytes),
+    );
+    gauge(
+        "ledger_table_bytes",
+        "Memory for the latest events and tallies, which fills to a bound",
+        total(|log| log.table_bytes),
+    );
+    gauge(
+        "admission_table_bytes",
+        "Memory for the counts of calls, which fills to a bound",
+        COUNTS_BYTES.load(Relaxed) as i64,
     );
     gauge(
         "amendments",

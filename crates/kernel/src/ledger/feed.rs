@@ -225,6 +225,11 @@ impl Stretch {
 }
 
 impl Ledger {
+    /// Of the feed and the last tallies, which take up to hours to reach their bounds.
+    pub(crate) fn table_bytes(&self) -> usize {
+        self.feed.bytes + self.last_tallies.bytes()
+    }
+
     /// For a ledger that has been loaded in place of this one, which may have older events.
     pub(crate) fn keep_the_events_of(&mut self, earlier: Self) {
         let loaded = std::mem::replace(&mut self.feed, earlier.feed);

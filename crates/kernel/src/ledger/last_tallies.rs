@@ -52,6 +52,11 @@ impl LastTallies {
         entry.insert((key, at));
     }
 
+    pub fn bytes(&self) -> usize {
+        let [newer, older] = &self.generations;
+        newer.positions.allocation_size() + older.positions.allocation_size()
+    }
+
     /// For tallies that come in a block, which does not say where each stood.
     pub fn forget_through(&mut self, at: Position) {
         self.forgotten_through = self.forgotten_through.max(at);

@@ -11,6 +11,7 @@ use hushvault_map::Map;
 use serde::{Deserialize, Serialize};
 
 use super::part::Part;
+use super::soak::Readings;
 use super::target::Target;
 use super::waits::Waits;
 use super::workload::{AttackKind, FaultKind, Workload, Write};
@@ -99,6 +100,9 @@ pub struct Second {
     pub box_memory: u64,
     /// The most files that any box had open.
     pub box_files: u64,
+    /// Only where boxes are asked for their metrics, as in a soak.
+    #[serde(default)]
+    pub boxes: Readings,
     pub gateway_cpu_us: u64,
     pub gateway_memory: u64,
     pub gateway_files: u64,
@@ -255,6 +259,7 @@ impl AddAssign<&Second> for Second {
         self.gateway_memory = self.gateway_memory.max(other.gateway_memory);
         self.gateway_files = self.gateway_files.max(other.gateway_files);
         self.box_files = self.box_files.max(other.box_files);
+        self.boxes += &other.boxes;
         self.box_cpu_us += other.box_cpu_us;
         self.box_memory = self.box_memory.max(other.box_memory);
         self.generator_cpu_us += other.generator_cpu_us;

@@ -9,6 +9,7 @@ use hushvault_box::ProcessUsage;
 
 use super::lock;
 use super::schedule::Clock;
+use super::soak::Reader;
 use crate::folder::{Layout, Member};
 use crate::local::Server;
 
@@ -23,6 +24,7 @@ enum Source {
 pub struct Meter<'a> {
     clock: &'a Clock,
     totals: Mutex<HashMap<Source, u64>>,
+    reader: Mutex<Reader>,
 }
 
 impl<'a> Meter<'a> {
@@ -30,6 +32,7 @@ impl<'a> Meter<'a> {
         Self {
             clock,
             totals: Mutex::default(),
+            reader: Mutex::default(),
         }
     }
 
@@ -53,11 +56,12 @@ impl<'a> Meter<'a> {
     pub async fn read_remote(&self, layout: &Layout, members: &[Member], time: f64) {
         let read = async |member: &Member| {
             let metrics = layout.place(*member).admin().metrics().await;
-            self.note(
-                Source::Server(*member, None),
-                metrics.ok().and_then(|text| from_metrics(&text)),
-                time,
-            );
+            let text = metrics.unwrap_or_default();
+            self.note(Source::Server(*member, None), from_metrics(&text), time);
+            if let Member::Box(number) = *member {
+                let readings = lock(&self.reader).read(number, |name| value(&text, name));
+                self.clock.note(time, |second| second.boxes += &readings);
+            }
         };
         join_all(members.iter().map(read)).await;
     }
@@ -96,11 +100,12 @@ impl<'a> Meter<'a> {
     }
 }
 
+fn value(metrics: &str, name: &str) -> Option<f64> {
+    (metrics.lines()).find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+}
+
 fn from_metrics(text: &str) -> Option<ProcessUsage> {
-    let value = |name| {
-        text.lines()
-            .find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok())
-    };
+    let value = |name| value(text, name);
     Some(ProcessUsage {
         cpu: Duration::try_from_secs_f64(value("process_cpu_seconds_total")?).ok()?,
         resident_bytes: value("process_resident_memory_bytes")? as u64,

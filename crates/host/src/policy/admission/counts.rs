@@ -4,6 +4,7 @@
 //! It is split into small shards. Each has its own lock and doubles by itself, so growing pauses nobody.
 
 use std::hint::black_box;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -11,6 +12,9 @@ use crate::policy::tuning::{BUDGET_CALLS, COUNTS_KEPT_S, USUAL_CALLS};
 
 /// A keyed hash, so that nobody can aim at a bucket. Its low bits choose the shard, and its high bits are its tag.
 pub type Name = u64;
+
+/// Of all the tables that this process has made. A box keeps its own for as long as it runs.
+pub static COUNTS_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// One cache line. Each cell has a name's tag, the second at which it was first counted, and its count.
 #[derive(Clone, Default)]
@@ -118,6 +122,8 @@ impl Shard {
     /// Each bucket splits in two, and an entry keeps its place within its bucket.
     fn double(&mut self) {
         let larger = vec![Bucket::default(); (2 * self.buckets.len()).max(1)];
+        let more = size_of_val(&*larger) - size_of_val(&*self.buckets);
+        COUNTS_BYTES.fetch_add(more, Relaxed);
         for Bucket(cells) in std::mem::replace(&mut self.buckets, larger.into()) {
             for (at, cell) in cells.into_iter().enumerate().filter(|it| it.1 != 0) {
                 self.bucket(Entry::read(cell).tag)[at] = cell;

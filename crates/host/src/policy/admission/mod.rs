@@ -12,6 +12,7 @@ mod counts;
 mod shares;
 mod uses;
 
+pub use counts::COUNTS_BYTES;
 pub use hushvault_link::queue::Rank;
 pub use shares::{GatewayNumber, Pressure, Shares};
 pub use uses::{Priority, Uses};

@@ -448,6 +448,7 @@ impl Replica {
             unsaved_ledger_bytes: replayed.map(|it| it.size).sum(),
             segment_bytes: segments.values().map(|it| it.pages() * PAGE as u64).sum(),
             memory_bytes: store.memory_bytes() as u64,
+            table_bytes: self.ledger.table_bytes() as u64,
             rebuild_seconds_left: repairs.seconds_left,
             enrollments: totals.enrollments,
             accounts: totals.records.saturating_sub(totals.parked),

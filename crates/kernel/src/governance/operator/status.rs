@@ -140,6 +140,9 @@ pub struct LogStatus {
     /// Of the rows in memory.
     #[serde(default)]
     pub memory_bytes: u64,
+    /// Of the latest events and tallies in memory.
+    #[serde(default)]
+    pub table_bytes: u64,
     /// How long the missing bytes will take, at the rate of the last few seconds.
     pub rebuild_seconds_left: Option<u64>,
     pub enrollments: u64,

@@ -57,8 +57,8 @@ pub fn levels(seconds: &[Second], calm: usize) -> Vec<Level> {
     let spare_kib = |began_kib| began_kib / SPARE_SHARE + (SPARE_BYTES >> 10);
     vec![
         level(
-            "KiB in the largest box",
-            |it| it.box_memory >> 10,
+            "KiB in the largest box, beside its bounded tables",
+            |it| it.boxes.memory_beside_tables >> 10,
             &|began| spare_kib(began) + (ledger >> 10),
         ),
         level(
@@ -97,17 +97,22 @@ impl fmt::Display for Level {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::bench::soak::Readings;
 
     #[test]
     fn a_leak_fails_and_so_does_a_missing_reading() {
+        let memory = |memory_beside_tables| Readings {
+            memory_beside_tables,
+            ..Readings::default()
+        };
         let began = Second {
-            box_memory: 64 << 20,
+            boxes: memory(64 << 20),
             gateway_memory: 8 << 20,
             box_files: 90,
             ..Second::default()
         };
         let ended = Second {
-            box_memory: 97 << 20,
+            boxes: memory(97 << 20),
             box_files: 106,
             ..began.clone()
         };

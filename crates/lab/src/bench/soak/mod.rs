@@ -2,7 +2,9 @@
 
 mod leaks;
 mod plan;
+mod readings;
 mod service;
+mod starts;
 
 use std::fmt;
 
@@ -10,7 +12,10 @@ use serde::Serialize;
 
 use self::leaks::Level;
 pub use self::plan::Plan;
+use self::readings::SyncTime;
+pub use self::readings::{Reader, Readings};
 use self::service::Service;
+use self::starts::Starts;
 use super::timing::Timing;
 
 #[derive(Debug, Serialize)]
@@ -19,6 +24,9 @@ pub struct Soak {
     pub faults: usize,
     pub service: Service,
     pub levels: Vec<Level>,
+    pub journal_sync: SyncTime,
+    pub chip_sync: SyncTime,
+    pub starts: Starts,
 }
 
 impl Soak {
@@ -29,10 +37,14 @@ impl Soak {
             .filter(|fault| fault.members.is_some())
             .count();
         let levels = leaks::levels(&timing.seconds, timing.workload.phases[0].seconds);
+        let readings = || timing.seconds.iter().map(|it| &it.boxes);
         Self {
             faults,
             service: Service::of(timing),
             levels,
+            journal_sync: SyncTime::of(readings().map(|it| it.journal_syncs)),
+            chip_sync: SyncTime::of(readings().map(|it| it.chip_syncs)),
+            starts: Starts::of(&timing.faults, &timing.seconds),
         }
     }
 
@@ -49,6 +61,9 @@ impl Soak {
 impl fmt::Display for Soak {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Soak: {} faults. {}", self.faults, self.service)?;
+        writeln!(f, "  a sync of a journal took {}", self.journal_sync)?;
+        writeln!(f, "  a sync of a chip took {}", self.chip_sync)?;
+        writeln!(f, "  {}", self.starts)?;
         self.levels
             .iter()
             .try_for_each(|level| writeln!(f, "  {level}"))
