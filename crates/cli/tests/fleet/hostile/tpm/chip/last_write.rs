@@ -49,6 +49,53 @@ fn after_a_last_write_no_file_and_no_idle_start_changes_the_marks() {
     assert_eq!(bench.finds_with(&old), (12, Recall::Exact));
 }
 
+/// The box ends while its journal syncs index 12, with or without a last write.
+#[test]
+fn an_intent_reaches_no_keeper_and_is_believed_only_if_both_final_copies_are_spoiled() {
+    for (has_last_write, recall) in [(true, Recall::Exact), (false, Recall::Inexact)] {
+        let mut bench = Workbench::new();
+        let (mut chip, _) = bench.rise_twice();
+        chip.intend(marks(1, 10));
+        chip.raise(marks(1, 10)).unwrap();
+        chip.intend(marks(1, 12));
+        match has_last_write {
+            true => drop(chip),
+            false => bench.black_out(chip),
+        }
+        let left = fs::read(bench.file("chip.marks")).unwrap();
+        let spoiled = |file: &[u8], blocks: &[usize]| {
+            let mut file = file.to_vec();
+            blocks.iter().for_each(|it| file[it * 4096 + 40] ^= 1);
+            file
+        };
+        assert_eq!(bench.finds_with(&spoiled(&left, &[0, 1])), (12, recall));
+        for blocks in [&[0][..], &[1], &[0, 2], &[1, 2], &[]] {
+            assert_eq!(bench.finds_with(&spoiled(&left, blocks)), (10, recall));
+        }
+        // That start has overwritten the intent.
+        let mended = fs::read(bench.file("chip.marks")).unwrap();
+        assert_eq!(bench.finds_with(&spoiled(&mended, &[0, 1])), (10, recall));
+    }
+}
+
+#[test]
+fn an_advance_between_an_intent_and_its_rise_leaves_no_lower_marks_in_any_block() {
+    let mut bench = Workbench::new();
+    let (mut chip, _) = bench.rise_twice();
+    chip.intend(marks(1, 10));
+    chip.begin_advance()().unwrap();
+    chip.raise(marks(1, 10)).unwrap();
+    bench.black_out(chip);
+    let left = fs::read(bench.file("chip.marks")).unwrap();
+    for kept in 0..3 {
+        let mut file = left.clone();
+        for block in (0..3).filter(|it| *it != kept) {
+            file[block * 4096 + 40] ^= 1;
+        }
+        assert_eq!(bench.finds_with(&file), (10, Recall::Inexact));
+    }
+}
+
 #[test]
 fn a_start_without_the_file_of_marks_leaves_the_true_file_its_worth() {
     let mut bench = Workbench::new();
