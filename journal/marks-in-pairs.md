@@ -1,6 +1,6 @@
 # Marks in two pairs
 
-This was [undone](bugs/two-spoiled-blocks-set-marks-back.md) after 0.2.0.
+This was [undone](bugs/two-spoiled-blocks-set-marks-back.md) after 0.2.0. [Three blocks](two-syncs.md) later saved the same sync.
 
 **The problem.** Before each acknowledgement a box synced its journal, then one copy of its marks, and then the other. With 200 ms a sync, [rival writes reached their deadline](bugs/a-reset-among-rivals-timed-out.md).
 
