@@ -9,7 +9,7 @@ use crate::clock::FleetClock;
 use crate::lock;
 use crate::policy::Engine;
 use crate::policy::admission::Pressure;
-use crate::tuning::{CONTACTS_GLANCE, DISK_PATIENCE};
+use crate::tuning::{CONTACTS_GLANCE, DISK_PATIENCE, PRESSURE_GLANCE};
 
 pub struct AdmissionState {
     epoch: Instant,
@@ -48,9 +48,11 @@ impl AdmissionState {
 
     /// For the vault's thread, which comes by so often that it can skip a turn.
     pub fn note_pressure(&self, engine: &Engine) {
-        if let Ok(mut notes) = self.notes.try_lock() {
-            notes.pressure = engine.pressure();
-            notes.noted_at = self.now();
+        let now = self.now();
+        if let Ok(mut notes) = self.notes.try_lock()
+            && now >= notes.noted_at + PRESSURE_GLANCE
+        {
+            (notes.pressure, notes.noted_at) = (engine.pressure(), now);
             if notes.noted_at >= notes.contacts_due {
                 notes.contacts_due = notes.noted_at + CONTACTS_GLANCE;
                 self.clock.note_contacts(Instant::now(), engine.contacts());

@@ -150,7 +150,10 @@ impl Driver {
 
     fn take(&mut self, input: Input) {
         match input {
-            Input::Event(event) => self.engine.handle(event),
+            Input::Frame(from, frame) => {
+                (self.engine).handle(policy::Event::Vault(Event::Frame(from, frame)))
+            }
+            Input::Event(event) => self.engine.handle(*event),
             Input::LinkUp(seat, outbox) => {
                 // Dropping an older link's outbox ends that link.
                 self.links.insert(seat, outbox);

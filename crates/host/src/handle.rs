@@ -7,17 +7,15 @@ use hushvault_platform::Member;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
-use crate::kernel::{Outcome, Request, Seat};
+use crate::kernel::{Outcome, Request, Seat, Wire};
 use crate::outbox::Outbox;
 use crate::policy::{Event, Policy};
 
 /// All that reaches the vault, requests aside.
-#[allow(
-    clippy::large_enum_variant,
-    reason = "nearly all are events, and boxing would cost each an allocation"
-)]
 pub enum Input {
-    Event(Event),
+    /// Nearly all are these. An event is many times their size, and the queue copies each input several times.
+    Frame(Seat, Wire),
+    Event(Box<Event>),
     LinkUp(Seat, Outbox),
     LinkDown(Seat),
     Links(oneshot::Sender<Vec<Seat>>),
@@ -90,7 +88,7 @@ impl VaultHandle {
 
     /// For a thread that may block.
     pub fn report(&self, event: Event) {
-        self.inputs.blocking_send(Input::Event(event)).ok();
+        self.inputs.blocking_send(Input::Event(event.into())).ok();
     }
 
     /// Starts a thread that runs blocking jobs in order, and tells the vault of each.

@@ -102,8 +102,8 @@ impl Queue {
             frames.push(queued.frame);
             self.next = self.queue.try_recv().ok();
         }
-        // A busy link pings too, so that the peer keeps hearing the time.
-        Some((now >= self.ping_due).then(|| {
+        // A busy link pings too, so that the peer keeps hearing the time. It does so early, to spare a write.
+        Some((now + PING_AFTER / 2 >= self.ping_due).then(|| {
             self.ping_due = now + PING_AFTER;
             clock::unix_s()
         }))
@@ -144,6 +144,22 @@ mod tests {
         }
         drop(outbox);
         assert!(queue.next_write(&mut Vec::new()).await.is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_carries_reports_makes_no_write_for_a_ping() {
+        let (outbox, mut queue) = Outbox::new(Duration::ZERO);
+        queue.next_write(&mut Vec::new()).await.unwrap();
+        tokio::spawn(async move {
+            for _ in 0..10 {
+                tokio::time::sleep(PING_AFTER * 3 / 5).await;
+                outbox.post(Instant::now(), Wire::of_host(&0)).unwrap();
+            }
+        });
+        let mut frames = Vec::new();
+        while let Some(ping) = queue.next_write(&mut frames).await {
+            assert!(ping.is_some() && frames.pop().is_some());
+        }
     }
 
     #[test]

@@ -131,6 +131,8 @@ pub const IDLE_CREDIT: Duration = Duration::from_millis(500);
 /// The rest of a read waits until so many are paid for. Otherwise each new link would bring
 /// thousands for free.
 pub const IDLE_AT_ONCE: u32 = 32;
+/// The vault's thread reckons its backlog at most this often.
+pub const PRESSURE_GLANCE: Duration = Duration::from_millis(15);
 /// How often the queue hears of the vault's backlog, and refuses those who have waited too long.
 pub const QUEUE_GLANCE: Duration = Duration::from_millis(20);
 /// The time over which a box measures the load that it tells gateways. It spans many beats.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use hushvault_link::dial::Name;
 use hushvault_platform::{Greeted, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use addresses::Addresses;
@@ -22,11 +23,11 @@ use self::congestion::Congestion;
 use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
-use crate::kernel::{Event, Seat, Unwelcome};
+use crate::kernel::{Seat, Unwelcome};
 use crate::metrics::Metrics;
 use crate::outbox::{Outbox, Queue};
+use crate::sockets;
 use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
-use crate::{policy, sockets};
 
 pub struct Peers {
     pub member: Arc<Member>,
@@ -175,33 +176,33 @@ impl Peers {
         tracing::info!(seat, version = link.version(), "linked");
         let (sender, receiver) = link.split();
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
+        // Each is a task, so that a frame wakes only the code that it concerns.
+        let mut halves = JoinSet::new();
+        halves.spawn(send(sender, queue, wrote));
+        halves.spawn(deliver(self.vault.clone(), seat, began, receiver));
         let Err(error) = tokio::select! {
-            ended = send(sender, queue, wrote) => ended,
-            ended = self.deliver(seat, began, receiver) => ended,
+            Some(ended) = halves.join_next() => ended.unwrap_or_else(|it| Err(it.into())),
             () = retirement => Err(io::Error::other("its chip is retired, or its release too old")),
             () = moved => Err(io::Error::other("one end has turned out to be in another site")),
         };
+        halves.shutdown().await;
         tracing::info!(seat, %error, "link lost");
         self.vault.admission.clock.link_ended(seat, began);
         self.vault.tell(Input::LinkDown(seat)).await;
     }
+}
 
-    async fn deliver(
-        &self,
-        from: Seat,
-        began: Instant,
-        mut receiver: Receiver,
-    ) -> io::Result<Infallible> {
-        loop {
-            let pinged = |unix_s| self.vault.admission.clock.heard(from, began, unix_s);
-            let frame;
-            (receiver, frame) = receiver.receive(pinged).await?;
-            self.vault
-                .tell(Input::Event(policy::Event::Vault(Event::Frame(
-                    from, frame,
-                ))))
-                .await;
-        }
+async fn deliver(
+    vault: VaultHandle,
+    from: Seat,
+    began: Instant,
+    mut receiver: Receiver,
+) -> io::Result<Infallible> {
+    loop {
+        let pinged = |unix_s| vault.admission.clock.heard(from, began, unix_s);
+        let frame;
+        (receiver, frame) = receiver.receive(pinged).await?;
+        vault.tell(Input::Frame(from, frame)).await;
     }
 }
 

@@ -137,7 +137,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
     }
 
     fn policy(&mut self) -> &mut Policy {
-        self.parts(0).0
+        self.vault.host_mut().borrow_mut()
     }
 
     fn parts(&mut self, log: usize) -> (&mut Policy, &Situation, Files<'_>) {

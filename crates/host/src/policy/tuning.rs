@@ -192,6 +192,8 @@ const _: () = {
 
     // An echo is held for up to one report's time, and the next comes one later.
     assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < POOR_TICKS);
+    // Reports and inventories leave in one packet.
+    assert!(LINK_REPORT_TICKS == crate::kernel::tuning::CALM_INVENTORY_TICKS);
     assert!(LINK_REPORT_TICKS < HANDOVER_TICKS && HANDOVER_TICKS <= POOR_TICKS);
     assert!(SLOW_LINK_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Vault;
-use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
+use crate::base::tuning::{ANNOUNCE_TICKS, CALM_INVENTORY_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
 use crate::base::{LOGS, Seat};
 use crate::consensus::context::host::Host;
 use crate::consensus::frames::{Frame, Inventory, Moment, Service};
@@ -27,7 +27,9 @@ pub(super) struct Census {
     /// The last amendment from before this box began to serve with holes that an absent one may fill.
     lacks_since_serial: Option<u32>,
     last_told: Option<([Stock; LOGS], Service)>,
-    next_round: Duration,
+    /// Both in ticks, as hosts count them for their reports. A calm round then shares its packets with those.
+    clock: u64,
+    next_round: u64,
 }
 
 /// Holes that this box has been unable to fill, while a majority has had holes too.
@@ -190,7 +192,8 @@ impl<H: Host> Vault<H> {
     }
 
     pub(super) fn tick_census(&mut self) {
-        let is_due = self.cx.now >= self.census.next_round;
+        self.census.clock += 1;
+        let is_due = self.census.clock >= self.census.next_round;
         let is_settled = (self.census.last_told).is_some_and(|(_, it)| it > Service::None);
         if !is_due && is_settled && !self.abstains() {
             return;
@@ -212,10 +215,20 @@ impl<H: Host> Vault<H> {
         });
         let before = self.census.last_told.replace((stocks, service));
         if is_due || before.is_some_and(|(_, it)| it != service) {
-            self.census.next_round = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
+            self.census.next_round = self.next_round(service);
             for seat in self.cx.audience() {
                 self.tell_inventory(seat);
             }
+        }
+    }
+
+    /// While this box and all that it has links to are copies, nobody is waiting for an inventory.
+    fn next_round(&self, own: Service) -> u64 {
+        let said = |seat| self.census.inventories.get(seat).map(|it| it.service);
+        let mut services = self.cx.linked.iter().map(said).chain([Some(own)]);
+        match services.all(|it| it == Some(Service::VotesAsACopy)) {
+            true => (self.census.clock + 1).next_multiple_of(CALM_INVENTORY_TICKS.into()),
+            false => self.census.clock + u64::from(ANNOUNCE_TICKS),
         }
     }
 
@@ -274,6 +287,8 @@ impl<H: Host> Vault<H> {
     /// The box at its other end may have started anew.
     pub(super) fn census_linked(&mut self, seat: Seat) {
         self.census.inventories.remove(&seat);
+        let soon = self.census.clock + u64::from(ANNOUNCE_TICKS);
+        self.census.next_round = self.census.next_round.min(soon);
     }
 
     pub(super) fn hear_inventory(&mut self, new: Inventory) {

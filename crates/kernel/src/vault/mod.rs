@@ -277,6 +277,10 @@ impl<H: Host> Vault<H> {
         &self.cx.host
     }
 
+    pub fn host_mut(&mut self) -> &mut H {
+        &mut self.cx.host
+    }
+
     /// For the host's work between two polls.
     pub fn with_files(&mut self, log: usize) -> (&mut H, &Situation, Files<'_>) {
         self.cx.now = self.now();

@@ -41,7 +41,7 @@ impl Inbox {
     }
 
     /// A neighbour's batch that just missed an entry would wait a whole beat, so a regular is given a little longer.
-    fn cuts_at(&self, cx: &Context) -> Duration {
+    pub fn cuts_at(&self, cx: &Context) -> Duration {
         self.next_entry
             + if self.awaited.is_empty() {
                 Duration::ZERO

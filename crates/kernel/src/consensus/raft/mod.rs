@@ -306,10 +306,8 @@ impl Consensus {
     }
 
     /// A leader tells these boxes of its commit, sooner than the next entry would.
-    pub fn announce_commit(&self, cx: &mut Context, mut waiting: Vec<Seat>) {
-        if self.leads() && !waiting.is_empty() {
-            waiting.sort_unstable();
-            waiting.dedup();
+    pub fn announce_commit(&self, cx: &mut Context, waiting: BTreeSet<Seat>) {
+        if !waiting.is_empty() {
             let (index, term) = self.node.raw.raft.raft_log.commit_info();
             let frame = Frame::Log(
                 self.log as u8,
@@ -326,16 +324,17 @@ impl Consensus {
         }
     }
 
-    pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
-        let ready = self.node.raw.has_ready().then_some(cx.now);
-        ready
-            .into_iter()
-            .chain(
-                self.leader
-                    .as_ref()
-                    .and_then(|leader| leader.inbox.wake_at(cx)),
-            )
-            .min()
+    pub fn has_work(&self) -> bool {
+        self.node.raw.has_ready()
+    }
+
+    /// When it is to cut an entry, if it leads and has a batch.
+    pub fn cuts_at(&self, cx: &Context) -> Option<Duration> {
+        self.leader.as_ref()?.inbox.wake_at(cx)
+    }
+
+    pub fn is_at_its_beat(&self, cx: &Context) -> bool {
+        (self.leader.as_ref()).is_some_and(|it| it.inbox.cuts_at(cx) <= cx.now)
     }
 }
 

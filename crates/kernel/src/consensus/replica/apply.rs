@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{PendingRestore, Replica, Rulings};
 use crate::base::Seat;
+use crate::base::tuning::{BUSY_LOG_ENTRIES, SENDER_TICKS};
 use crate::consensus::context::Context;
 use crate::consensus::frames::Batch;
 use crate::consensus::raft::CommittedEntry;
@@ -54,9 +55,9 @@ impl Replica {
             || self.pending.iter().any(|it| it.tip().forks_from(tip))
     }
 
-    /// Applies what is newly committed, and returns the boxes that should hear of that at once.
-    pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
-        let mut origins = Vec::new();
+    /// Applies what is newly committed. A leader returns the boxes that should hear of that at once.
+    pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> BTreeSet<Seat> {
+        let (mut origins, leads) = (BTreeSet::new(), self.consensus.leads());
         self.ledger.follow_epoch(&cx.keys);
         if !self.can_take_entries() {
             return origins;
@@ -96,9 +97,11 @@ impl Replica {
                 ledger.begin_batch(seen, stamps);
                 cx.seen_elsewhere =
                     std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
-                // The phone's next try may come to any box of that site, which must know that its lane is free.
-                if commands.iter().any(|command| command.earns_a_pardon()) {
-                    sites.insert(cx.site_of(origin.seat()));
+                if leads {
+                    origins.insert(origin.seat());
+                    self.senders.insert(origin.seat(), cx.now);
+                    let pardons = commands.iter().any(|command| command.earns_a_pardon());
+                    sites.extend(pardons.then(|| cx.site_of(origin.seat())));
                 }
                 let rulings = commands
                     .into_iter()
@@ -108,7 +111,6 @@ impl Replica {
                 } else {
                     rulings.for_each(drop);
                 }
-                origins.push(origin.seat());
             }
             self.ledger.end_entry();
             // A restart should find a charter command at once.
@@ -120,7 +122,7 @@ impl Replica {
             }
         }
         if !self.agrees() {
-            return Vec::new();
+            return BTreeSet::new();
         }
         // What has gathered was asked for under the old issuers, and its batch must say so.
         if self.ledger.has_new_issuers_after(cx.seen[self.log]) {
@@ -128,9 +130,18 @@ impl Replica {
         }
         cx.seen[self.log] = self.ledger.tip().through;
         for site in sites {
-            origins.extend(cx.boxes().filter(|seat| cx.site_of(*seat) == site));
+            let boxes = cx.boxes().filter(|seat| cx.site_of(*seat) == site);
+            origins.extend(boxes.filter(|seat| self.awaits_pardons(cx, *seat)));
         }
         origins
+    }
+
+    /// A phone's next try may come to any box of its site, which must know that its lane is free. But gateways fill one
+    /// box after another, and in a busy log the idle ones learn it from the next entry.
+    fn awaits_pardons(&self, cx: &Context, seat: Seat) -> bool {
+        let (view, sent) = (self.consensus.view(), self.senders.get(&seat));
+        view.last_index < view.committed + BUSY_LOG_ENTRIES
+            || sent.is_some_and(|at| cx.within(SENDER_TICKS, *at))
     }
 }
 

@@ -84,6 +84,10 @@ pub(crate) struct Replica {
     swept: (u64, Duration),
     /// It has counted as a copy since its ledger was loaded.
     has_been_whole: bool,
+    /// Something has reached it since its last poll. A tick counts, so nothing waits for longer than that.
+    is_stirred: bool,
+    /// As leader, when it last applied a batch of each box.
+    senders: BTreeMap<Seat, Duration>,
 }
 
 impl Replica {
@@ -101,6 +105,8 @@ impl Replica {
             log,
             consensus,
             has_been_whole: false,
+            is_stirred: true,
+            senders: BTreeMap::new(),
             lasting: Lasting::default(),
             pending: None,
             own_copy: OwnCopy::Done,
@@ -122,17 +128,20 @@ impl Replica {
 
     /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
+        self.is_stirred = true;
         self.consensus.enter(cx, era);
         self.proposer.forget();
         (self.pending, self.own_copy) = (None, OwnCopy::Awaited(cx.now));
     }
 
     pub fn open(&mut self, reopened: Reopened) {
+        self.is_stirred = true;
         self.pending
             .get_or_insert(PendingRestore::Copy(reopened.into()));
     }
 
     pub fn files(&mut self) -> Files<'_> {
+        self.is_stirred = true;
         let view = self.consensus.view();
         Files {
             storage: &mut self.storage,
@@ -143,6 +152,7 @@ impl Replica {
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
+        self.is_stirred = true;
         match frame {
             LogFrame::Raft(frame) if self.consensus.could_get(&frame) => {
                 self.receive_raft(cx, from, frame)
@@ -180,6 +190,7 @@ impl Replica {
     }
 
     pub fn store_done(&mut self, cx: &mut Context, done: Done) {
+        self.is_stirred = true;
         match done {
             Done::Flushed => {
                 if let Some(flushed) = self.storage.flushed().filter(|_| self.agrees()) {
@@ -253,6 +264,7 @@ impl Replica {
     }
 
     pub fn synced(&mut self, cx: &mut Context, edits: u64) {
+        self.is_stirred = true;
         self.consensus.synced(cx, edits, self.ledger.tip());
     }
 
@@ -294,7 +306,19 @@ impl Replica {
         }
     }
 
+    /// Most polls are for the sake of one log, or of none.
     pub fn poll(&mut self, cx: &mut Context, is_open: bool, ruled: &mut Rulings) {
+        let is_behind = cx.seen[self.log] < cx.seen_elsewhere[self.log];
+        if self.is_stirred || is_behind || self.consensus.is_at_its_beat(cx) {
+            self.work(cx, is_open, ruled);
+            let is_unapplied = self.ledger.through() < self.consensus.view().committed;
+            self.is_stirred = is_unapplied || self.consensus.has_work();
+        } else if self.proposer.close_if_due(cx) {
+            self.send_batches(cx);
+        }
+    }
+
+    fn work(&mut self, cx: &mut Context, is_open: bool, ruled: &mut Rulings) {
         match self
             .pending
             .take_if(|pending| self.storage.holds(pending.tip()))
@@ -317,8 +341,10 @@ impl Replica {
         {
             self.send_batches(cx);
         }
-        self.consensus.cut_entries(cx, is_open);
-        self.advance(cx, ruled);
+        if self.consensus.leads() {
+            self.consensus.cut_entries(cx, is_open);
+            self.advance(cx, ruled);
+        }
         cx.host.poll_files(&cx.situation, self.files());
         let agrees = self.agrees();
         let purge = (self.storage).purge_if_due(&mut self.ledger, agrees, cx.now, &HeadRules);
@@ -357,11 +383,9 @@ impl Replica {
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
-        self.consensus
-            .wake_at(cx)
-            .into_iter()
-            .chain(self.proposer.wake_at())
-            .min()
+        let now = (self.is_stirred && self.consensus.has_work()).then_some(cx.now);
+        let later = [self.consensus.cuts_at(cx), self.proposer.wake_at()];
+        now.or(later.into_iter().flatten().min())
     }
 
     /// A new chip is seated only once it would also count in a reopening.
