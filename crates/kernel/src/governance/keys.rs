@@ -6,13 +6,12 @@ use std::sync::{Arc, PoisonError, RwLock};
 use crate::governance::order::OrderId;
 use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use aes_gcm_siv::AeadInOut;
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{FleetKey, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::moving::{Predecessor, RecordName};
 use hushvault_protocol::reset::ResetId;
-use hushvault_protocol::symmetric::Aes256GcmSiv;
 use hushvault_protocol::wire::NewRecord;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, Version, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
@@ -384,32 +383,63 @@ fn derive(purpose: &str, seed: &Seed) -> Zeroizing<[u8; 32]> {
 }
 
 /// AES-256-GCM-SIV. No rollback can make it unsafe: a repeated nonce reveals only a repeated message.
-pub struct Sealer(Aes256GcmSiv);
+///
+/// Every box opens each enrollment, and its scrub each page. `aes-gcm-siv` takes several times as long for that.
+pub struct Sealer(LessSafeKey);
 
 pub const TAG: usize = 16;
 
 impl Sealer {
     pub fn new(key: &[u8; 32]) -> Self {
-        Self(Aes256GcmSiv::new(key.into()))
+        let key = UnboundKey::new(&AES_256_GCM_SIV, key);
+        Self(LessSafeKey::new(key.expect("that is its length")))
     }
 
     /// Encrypts all but the last `TAG` bytes in place, and puts the tag in those.
     pub fn seal(&self, nonce: [u8; 12], context: &[u8], buffer: &mut [u8]) {
         let (text, room) = buffer.split_at_mut(buffer.len() - TAG);
-        let tag = (self.0).encrypt_inout_detached(&nonce.into(), context, text.into());
-        room.copy_from_slice(&tag.expect("nothing sealed is near the cipher's size limit"));
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let tag = (self.0).seal_in_place_separate_tag(nonce, Aad::from(context), text);
+        let tag = tag.expect("nothing sealed is near the cipher's size limit");
+        room.copy_from_slice(tag.as_ref());
     }
 
+    /// A buffer that fails to open is wiped.
     pub fn open<'a>(
         &self,
         nonce: [u8; 12],
         context: &[u8],
         buffer: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        let (text, tag) = buffer.split_last_chunk_mut::<TAG>()?;
-        self.0
-            .decrypt_inout_detached(&nonce.into(), context, text.into(), &(*tag).into())
-            .ok()?;
-        Some(text)
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let text = (self.0).open_in_place(nonce, Aad::from(context), buffer);
+        Some(text.ok()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sealer_agrees_with_the_library_of_earlier_releases_and_shows_nothing_of_a_forgery() {
+        use aes_gcm_siv::AeadInOut;
+        let (ours, nonce) = (Sealer::new(&[7; 32]), [9; 12]);
+        let theirs = hushvault_protocol::symmetric::Aes256GcmSiv::new(&[7; 32].into());
+        for len in (0..300).chain([4080, 70_001]) {
+            let text = Vec::from_iter((0..len).map(|at| (at % 251) as u8 + 1));
+            let (mut expected, context) = (text.clone(), &text[..len % 40]);
+            let tag =
+                theirs.encrypt_inout_detached(&nonce.into(), context, (&mut *expected).into());
+            expected.extend(tag.unwrap());
+            let mut sealed = [&text[..], &[0; TAG]].concat();
+            ours.seal(nonce, context, &mut sealed);
+            assert_eq!(sealed, expected);
+            assert_eq!(ours.open(nonce, context, &mut sealed), Some(&text[..]));
+            expected[len / 2] ^= 1;
+            assert_eq!(ours.open(nonce, context, &mut expected), None);
+            assert!(expected[..len].iter().all(|it| *it == 0));
+            assert_eq!(ours.open(nonce, context, &mut sealed[..len % TAG]), None);
+        }
     }
 }

@@ -4,12 +4,13 @@
 //! older than that, and otherwise knows whether it is still true. Boxes keep more, and not all the same, so the stamp
 //! is tested before memory is.
 
+use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::head::Head;
-use crate::base::LOGS;
 use crate::base::hardware::Position;
+use crate::base::{LOGS, encode};
 use crate::governance::keys::{AccountHash, TryId};
 use crate::store::Sizes;
 
@@ -32,7 +33,7 @@ impl From<Position> for Stamp {
 
 /// A batch's heads, end to end: one for each command that needs one, in their order.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct CarriedHeads(Vec<u8>);
+pub(crate) struct CarriedHeads(BytesMut);
 
 /// It is decoded only if memory has nothing newer.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -47,8 +48,7 @@ impl CarriedHeads {
             head: &head.to_bytes(),
             older_write: head.older_write,
         };
-        let bytes = postcard::to_extend(&carried, std::mem::take(&mut self.0));
-        self.0 = bytes.expect("a vector has room");
+        self.0.extend_from_slice(&encode(&carried));
     }
 
     pub fn bytes(&self) -> usize {

@@ -253,7 +253,8 @@ impl<H: Host> Vault<H> {
             self.receive_parcels(self.cx.me.seat(), own);
             self.open_what_has_carried();
             // An operator could cut the five leaders off from each other alone, while all other boxes serve.
-            let is_open = self.serves() || !self.joiners.make_a_majority_with_us(&self.cx);
+            let is_open = self.logs.iter().any(|log| log.consensus.leads())
+                && (self.serves() || !self.joiners.make_a_majority_with_us(&self.cx));
             for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
                 log.poll(&mut self.cx, is_open, ruled);
             }

@@ -50,7 +50,7 @@ impl Batch {
     }
 
     pub fn all_in(entry: &Entry) -> Option<Vec<Self>> {
-        let (mut rest, mut batches) = (entry.batches(), Vec::new());
+        let (mut rest, mut batches) = (entry.batches(), Vec::with_capacity(8));
         while !rest.is_empty() {
             let (batch, after) = postcard::take_from_bytes(rest).ok()?;
             batches.push(batch);

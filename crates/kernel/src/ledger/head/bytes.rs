@@ -48,13 +48,13 @@ impl Head {
             (0..pair.len()).rfold(0, |byte, at| byte << 4 | nibble(at))
         };
         bytes.extend(tallies.chunks(2).zip(tags.chunks(2)).map(nibbles));
-        bytes = tags.iter().flatten().fold(bytes, put);
+        (tags.iter().flatten()).for_each(|it| bytes.extend_from_slice(&it.0));
         for late in tallies.iter().skip(PARDONS) {
-            bytes = put(bytes, &late.shuts);
+            put(&mut bytes, &late.shuts);
         }
-        bytes = self.transit.iter().fold(bytes, put);
+        self.transit.iter().for_each(|it| put(&mut bytes, it));
         if let Some(past) = &self.past {
-            bytes = put(bytes, &(past, self.record.unwrap_or_default()));
+            put(&mut bytes, &(past, self.record.unwrap_or_default()));
             bytes.extend((!self.untold.is_empty()).then_some(self.untold.0));
         }
         bytes
@@ -103,8 +103,9 @@ impl Head {
     }
 }
 
-fn put(bytes: Bytes, value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, bytes).expect("a vector has room")
+fn put(bytes: &mut Bytes, value: &impl Serialize) {
+    let mut room = [0; u8::MAX as usize];
+    bytes.extend_from_slice(postcard::to_slice(value, &mut room).expect("a whole head would fit"));
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
