@@ -12,8 +12,8 @@ use hushvault_platform::{SyncTimes, is_shortage, open_plain};
 use rustix::fs::OFlags;
 
 use crate::kernel::hardware::{Disk, Listing};
+use crate::kernel::mark_of_doubt;
 use crate::kernel::segments::Name;
-use crate::policy::mark_of_doubt;
 use crate::process::lower_thread_priority;
 use crate::tuning::{
     DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_FILES_SYNCED_SINGLY, MAX_OPEN_FILES, MEASURE_ROOM_EVERY,

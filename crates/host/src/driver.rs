@@ -65,7 +65,12 @@ impl Driver {
             seconds.observe(began.elapsed().as_secs_f64());
             policy::Event::Vault(Event::Journal(done))
         })?;
-        let stores = Stores::start(started.stores, started.spare_store, &handle)?;
+        let stores = Stores::start(
+            started.stores,
+            started.spare_store,
+            started.checker,
+            &handle,
+        )?;
         let (links, waiting) = Default::default();
         Ok((
             Self {

@@ -14,7 +14,7 @@ use strum::VariantArray;
 
 use crate::disk::JOURNAL_SYNCS;
 use crate::kernel::budget::Budget;
-use crate::kernel::{LogStatus, Status};
+use crate::kernel::{LogStatus, State, Status};
 use crate::policy::RoundTrip;
 use crate::policy::admission::{COUNTS_BYTES, Rank};
 use crate::process::ProcessUsage;
@@ -301,8 +301,13 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     let mut gauge = |name, help, value: i64| add::<Gauge>(&mut registry, name, help).set(value);
     gauge(
         "ready",
-        "Seated and in touch with a majority",
+        "It votes and takes calls",
         status.is_some_and(|status| status.ready).into(),
+    );
+    gauge(
+        "whole",
+        "It has read every page, and lacks none that any box has",
+        status.is_some_and(|status| status.whole).into(),
     );
     gauge(
         "curves_in_vectors",
@@ -385,6 +390,12 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
         "Amendments to the charter",
         status.in_force.serial().into(),
     );
+    let help = "1 for the state that it is in";
+    let states: Family<[(&str, &str); 1], Gauge> = add(&mut registry, "state", help);
+    for &state in State::VARIANTS {
+        let gauge = states.get_or_create(&[("state", state.into())]);
+        gauge.set((status.state == Some(state)).into());
+    }
     let mut for_each_log = |name: &str, help, read: &dyn Fn(&LogStatus) -> i64| {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
         for (number, log) in status.logs.iter().enumerate() {

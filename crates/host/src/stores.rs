@@ -5,6 +5,9 @@
 //! the disk. A lower priority would not spare the disk, and would starve merges on a busy box.
 //!
 //! A log's jobs run in order. Only while one waits for room do the later ones that could make room overtake it.
+//!
+//! The check that makes a box whole has a sixth thread, so that no flush waits for it, and no merge starves it. It rests
+//! by the time on the wall, and so leaves calls a share of the disk however slow that is.
 
 use std::collections::VecDeque;
 use std::io;
@@ -19,11 +22,14 @@ use crate::lock;
 use crate::policy::Job;
 use crate::process::{lower_thread_priority, thread_cpu_time};
 use crate::stalls::PatientDisk;
-use crate::tuning::{LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC_BYTES};
+use crate::tuning::{
+    CHECK_STRETCH, LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC_BYTES,
+};
 
 pub struct Stores {
     /// By log, so that a rebuild uses five cores, and one log's sync holds up no other.
     threads: Vec<mpsc::Sender<()>>,
+    checks: mpsc::Sender<Job>,
     shared: Arc<Shared>,
 }
 
@@ -42,6 +48,7 @@ impl Stores {
     pub fn start<D: Disk + Send + 'static>(
         workers: [Worker<D>; LOGS],
         spare: Worker<D>,
+        checker: Worker<D>,
         vault: &VaultHandle,
     ) -> io::Result<Self> {
         let (shared, spare) = (Arc::<Shared>::default(), Arc::new(Mutex::new(spare)));
@@ -66,15 +73,40 @@ impl Stores {
         };
         let threads = workers.into_iter().enumerate().map(start);
         let threads = threads.collect::<io::Result<_>>()?;
-        Ok(Self { threads, shared })
+        let checks = start_checking(checker, vault.clone())?;
+        Ok(Self {
+            threads,
+            checks,
+            shared,
+        })
     }
 
     pub fn queue(&self, job: Job) {
+        if job.is_a_check() {
+            return drop(self.checks.send(job));
+        }
         let log = job.log();
         self.shared.urgent[log].fetch_add(job.is_urgent().into(), Relaxed);
         lock(&self.shared.queued[log]).push_back(job);
         self.threads[log].send(()).ok();
     }
+}
+
+fn start_checking<D: Disk + Send + 'static>(
+    mut checker: Worker<D>,
+    vault: VaultHandle,
+) -> io::Result<mpsc::Sender<Job>> {
+    let (checks, queued) = mpsc::channel::<Job>();
+    let work = move || {
+        lower_thread_priority();
+        for job in queued {
+            checker.disk.read_stretch = CHECK_STRETCH * job.leisure();
+            checker.disk.rested_at = Instant::now().into();
+            vault.report(job.run(&mut checker));
+        }
+    };
+    let thread = std::thread::Builder::new().name("store".into());
+    thread.spawn(work).map(|_| checks)
 }
 
 impl Shared {
@@ -130,6 +162,9 @@ pub struct PacedDisk<D> {
     pace: Mutex<Pace>,
     /// Of the one file that a merge writes.
     unsynced_bytes: usize,
+    /// After a read, it rests for this multiple of the time since its last such rest.
+    read_stretch: f32,
+    rested_at: Mutex<Instant>,
 }
 
 impl<D> PacedDisk<D> {
@@ -138,6 +173,8 @@ impl<D> PacedDisk<D> {
             disk,
             pace: Pace::new(Arc::default(), 0, 0.0).into(),
             unsynced_bytes: 0,
+            read_stretch: 0.0,
+            rested_at: Instant::now().into(),
         }
     }
 
@@ -163,7 +200,14 @@ impl<D: Disk> Disk for PacedDisk<D> {
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         self.rest();
-        self.disk.read(file, offset, len)
+        let bytes = self.disk.read(file, offset, len);
+        if self.read_stretch > 0.0 {
+            let mut rested_at = lock(&self.rested_at);
+            let rest = rested_at.elapsed().mul_f32(self.read_stretch);
+            std::thread::sleep(rest.min(LONGEST_STORE_REST));
+            *rested_at = Instant::now();
+        }
+        bytes
     }
 
     fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -61,7 +61,8 @@ pub use consensus::journal::{Found, Journal, JournalDone, JournalJob};
 use fixtures::{kernel, policy};
 pub use governance::ballot::vouch;
 pub use governance::operator::{
-    Digests, EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, Wholeness, are_connected,
+    Digests, EpochStatus, LogStatus, Notice, RefusedCopy, Stall, State, Status, Wholeness,
+    are_connected,
 };
 pub use governance::{amendment, budget, edition, epochs, formats, keys, order, releases, seating};
 pub use ledger::Ledger;
@@ -69,5 +70,5 @@ pub use ledger::command::Attempt;
 pub use ledger::history::Tip;
 pub use ledger::saving::storage::Files;
 pub use ledger::saving::worker::{StoreDone, StoreJob, StoreWorker, Survey};
-pub use store::{Gap, Shelf, Sizes, distrust_the_cache, segments};
+pub use store::{Check, Gap, Shelf, Sizes, distrust_the_cache, mark_of_doubt, segments};
 pub use vault::{Event, Start, Unwelcome, Vault};

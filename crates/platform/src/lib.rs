@@ -67,10 +67,10 @@ pub use self::versions::{Known, Mismatch, Program};
 pub mod kernel {
     pub use hushvault_kernel::migrate::is_released_file;
     pub use hushvault_kernel::{
-        Digests, Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice,
-        Outcome, Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker,
-        Survey, Tuning, Unwelcome, Vault, Wire, amendment, budget, formats, governance, hardware,
-        host, order, seating, tuning,
+        Check, Digests, Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME,
+        Notice, Outcome, Parcel, Request, RequestId, Seat, Situation, Stall, State, Status,
+        StoreJob, StoreWorker, Survey, Tuning, Unwelcome, Vault, Wire, amendment, budget, formats,
+        governance, hardware, host, mark_of_doubt, order, seating, tuning,
     };
 
     pub mod segments {
@@ -266,6 +266,8 @@ pub struct Started<D, H> {
     pub stores: [StoreWorker<D>; LOGS],
     /// For what must go on while those wait for room.
     pub spare_store: StoreWorker<D>,
+    /// For the reading that makes the box whole.
+    pub checker: StoreWorker<D>,
 }
 
 pub type TpmWork = Box<dyn FnOnce() -> Result<u64, ChipError> + Send>;
@@ -332,6 +334,7 @@ impl Member {
             journal: Box::new(move |job| journal.run(job)),
             stores: std::array::from_fn(|_| StoreWorker::new(disk(), keys.clone())),
             spare_store: StoreWorker::new(disk(), keys.clone()),
+            checker: StoreWorker::new(disk(), keys.clone()),
         })
     }
 

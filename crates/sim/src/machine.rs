@@ -34,6 +34,8 @@ pub struct Machine {
     /// Its seat has gone to a new chip.
     pub superseded: bool,
     pub slow_disk: bool,
+    /// Until then it reads no segment that it has only opened, as if its disk were large.
+    pub holds_checks_until: Duration,
     /// How much longer each of its journal's syncs takes.
     pub sync_time: Duration,
     /// How far its time of day is ahead.
@@ -69,6 +71,7 @@ impl Machine {
             condemned: false,
             superseded: false,
             slow_disk: false,
+            holds_checks_until: Duration::ZERO,
             sync_time: Duration::ZERO,
             clock_error_s: 0,
         }

@@ -39,6 +39,8 @@ pub struct Process {
     pub shelf: Arc<Shelf>,
     journal_job: Option<JournalJob>,
     pub store_jobs: VecDeque<Job>,
+    /// They run beside those.
+    checks: VecDeque<Job>,
     /// The delivery behind each open request, and when it was asked.
     requests: BTreeMap<RequestId, (usize, Requesting, Duration)>,
     last_request_id: RequestId,
@@ -86,6 +88,7 @@ pub enum Input {
     Frame(Seat, Wire),
     RunJournalJob,
     RunStoreJob,
+    RunCheck,
     /// This delivery from a gateway.
     Call(usize),
     Read(usize, Box<Reading>),
@@ -113,6 +116,7 @@ impl Process {
             shelf,
             journal_job: None,
             store_jobs: VecDeque::new(),
+            checks: VecDeque::new(),
             requests: BTreeMap::new(),
             last_request_id: 0,
             wake_at: None,
@@ -249,6 +253,7 @@ impl World {
             Input::RunStoreJob => {
                 self.with_power_cuts(index, 10, |it| it.run_store_job(address))?
             }
+            Input::RunCheck => self.run_check(address),
             Input::Call(delivery) => self.take_call(address, delivery)?,
             Input::Read(delivery, reading) => self.read(address, delivery, reading)?,
             Input::Effect(effect) => self.carry_out(address, *effect)?,
@@ -341,6 +346,12 @@ impl World {
                 self.after_disk(address, Input::RunJournalJob);
                 self.reach(Moment::JournalJob, index);
             }
+            Effect::Store(job) if job.is_a_check() => {
+                self.process(index).checks.push_back(job);
+                if self.process(index).checks.len() == 1 {
+                    self.after_disk(address, Input::RunCheck);
+                }
+            }
             Effect::Store(job) => {
                 let jobs = &mut self.process(index).store_jobs;
                 jobs.push_back(job);
@@ -414,6 +425,26 @@ impl World {
         let done = job.run(&mut process.store);
         if !process.store_jobs.is_empty() {
             self.after_disk(address, Input::RunStoreJob);
+        }
+        self.end_job(address, truth, done);
+    }
+
+    fn run_check(&mut self, address: Address) {
+        let (index, now) = (address.machine, self.now());
+        if now < self.machines[index].holds_checks_until {
+            let again = Happening::Input(address, Input::RunCheck);
+            return self.agenda.after(millis(100), again);
+        } else if self.process(index).store_stalls {
+            return self.after_disk(address, Input::RunCheck);
+        }
+        let Some(job) = self.process(index).checks.pop_front() else {
+            return;
+        };
+        let truth = self.falsify_disk(index);
+        let process = self.process(index);
+        let done = job.run(&mut process.store);
+        if !process.checks.is_empty() {
+            self.after_disk(address, Input::RunCheck);
         }
         self.end_job(address, truth, done);
     }

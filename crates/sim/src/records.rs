@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use hushvault_box::policy::{LogMessage, Message, Want};
 use hushvault_check::history::Got;
+use hushvault_kernel::amendment::Provision;
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::segments::{Name, PAGE, Partition};
 use hushvault_kernel::{Event, LOGS, Seat, Status, Tuning, Wholeness, Wire};
+use hushvault_ops::ceremony::{Custodian, sign};
 
 use super::agenda::{millis, seconds};
 use super::clients::{Guess, Manner, Op, account_id};
@@ -111,7 +113,11 @@ impl World {
         }
     }
 
-    #[cfg(test)]
+    /// As if those pages had been bad at its start, and lay where opening a segment does not look.
+    pub fn rot_unread(&mut self, index: usize) {
+        self.edit_disk(index, spoil_old_segments);
+    }
+
     pub fn holds_every_record(&mut self, index: usize) -> bool {
         self.status(index).is_some() && (0..LOGS).all(|log| self.lacking(index, log).is_empty())
     }
@@ -132,9 +138,22 @@ impl World {
         damaged.map(Lack::File).chain(gaps).collect()
     }
 
+    /// Any box that starts meanwhile is present at best.
+    pub fn hold_checks_in_some_seeds(&mut self, span: Duration) {
+        if self.seed % 5 < 2 {
+            self.hold_checks(0..self.machines.len(), span);
+        }
+    }
+
+    pub fn hold_checks(&mut self, machines: impl IntoIterator<Item = usize>, span: Duration) {
+        for index in machines {
+            self.machines[index].holds_checks_until = self.now() + span;
+        }
+    }
+
     /// The fleet must be calm, with sound disks.
     pub fn endanger_records(&mut self) -> Checked {
-        match self.dice.below(8) {
+        match self.dice.below(9) {
             0 => self.silence_the_holders(),
             1 => self.deny_everything(),
             2 => self.damage_the_oldest_records(),
@@ -144,7 +163,8 @@ impl World {
                 self.offer_a_snapshot_before_the_copy_opens(delay)
             }
             6 => self.stall_the_holders(),
-            _ if self.plan.block_facts <= 16 => self.call_a_box_that_lacks_segments(),
+            7 if self.plan.block_facts <= 16 => self.call_a_box_that_lacks_segments(),
+            8 if self.plan.block_facts <= 16 => self.rot_what_no_box_has_read(),
             _ => Ok(()),
         }
     }
@@ -159,6 +179,45 @@ impl World {
             self.run_for(seconds(15))?;
         }
         Ok(accounts)
+    }
+
+    /// One at a time, and none reads its disk until [`Self::release_checks`].
+    pub fn restart_as_present(&mut self, boxes: &[usize]) -> Checked {
+        for &index in boxes {
+            self.hold_checks([index], seconds(3600));
+            self.kill(index);
+            self.start(index)?;
+            let all_serve = |world: &Self| world.statuses().iter().all(|it| it.ready);
+            self.demand("a box waits for the check of its disk", all_serve)?;
+        }
+        Ok(())
+    }
+
+    pub fn release_checks(&mut self) {
+        self.hold_checks(0..self.machines.len(), Duration::ZERO);
+    }
+
+    /// Every box is present, and a majority has pages that would not open. No chip may go on the strength of those.
+    fn rot_what_no_box_has_read(&mut self) -> Checked {
+        let (accounts, all) = (self.enroll_and_age()?, self.all_boxes());
+        self.note("in the end, present boxes had pages that would not open");
+        self.restart_as_present(&all)?;
+        let (rotten, sound) = all.split_at(self.plan.majority());
+        rotten.iter().for_each(|it| self.rot_unread(*it));
+        self.run_for(3 * BETWEEN_CHECKS)?;
+        if rotten.iter().all(|it| !self.holds_every_record(*it)) {
+            let (seat, chip) = (
+                self.machines[sound[0]].seat,
+                Custodian::generate().public_key(),
+            );
+            let order = self.next_amendment(Provision::NewChip { seat, chip });
+            let signed = sign(order, &self.custodians.keys);
+            if self.process(rotten[0]).engine.vault.amend(signed).is_ok() {
+                return Err(broken(5, "a chip is to go on the strength of unread disks"));
+            }
+        }
+        self.release_checks();
+        self.demand_keys(&accounts)
     }
 
     /// A reopening seats it at once, and no peer lends it anything. It must not take its accounts for absent.

@@ -48,6 +48,7 @@ impl World {
         self.open_first()?;
         let works = &mut Works::default();
         for _ in 0..3 {
+            self.hold_checks_in_some_seeds(seconds(6));
             self.order_seats(works)?;
             self.schedule_calls(self.plan.calls / 3, seconds(6));
             for _ in 0..self.dice.within(1..=6) {
@@ -550,6 +551,107 @@ mod tests {
             });
             assert_eq!(damage_rotate_and_resize(&mut world), Ok(()), "seed {seed}");
         });
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn present_boxes_give_up_no_seat_chip_or_epoch_through_damage_and_purges() {
+        (0..16).into_par_iter().for_each(|seed| {
+            let mut world = calm_with(seed, 7, |it| {
+                plan(it);
+                (it.block_facts, it.tuning) = (1, Default::default());
+            });
+            assert_eq!(change_all_while_unread(&mut world), Ok(()), "seed {seed}");
+        });
+    }
+
+    /// The vault reopens with no disk read, and a minority's segments rot. An account is locked, and the key and the
+    /// seats change. Each box reads its disk at a time of its own.
+    fn change_all_while_unread(world: &mut World) -> Checked {
+        let (works, mut accounts) = (&mut Works::default(), world.enroll_and_age()?);
+        let mut locked = Vec::new();
+        for _ in 0..2 {
+            let seated = world.seated();
+            for &index in &seated {
+                let span = seconds(10) + world.dice.up_to(seconds(40));
+                world.hold_checks([index], span);
+                world.kill(index);
+            }
+            seated.iter().try_for_each(|it| world.start(*it))?;
+            world.follow_for(works, millis(300))?;
+            world.reopen();
+            world.follow_for(works, seconds(4))?;
+            assert!(seated.iter().all(|it| world.status(*it).unwrap().ready));
+            for victim in world.dice.sample(seated.clone(), (seated.len() - 1) / 2) {
+                world.rot_unread(victim);
+            }
+            locked.extend(accounts.pop());
+            for _ in 0..10 {
+                let account = locked[locked.len() - 1];
+                world.call_alone(account, Op::Try(Guess::Wrong), Default::default())?;
+            }
+            world.sign_amendment(Provision::Rotate);
+            world.follow_for(works, seconds(1))?;
+            world.order_seats(works)?;
+            let end = world.now() + seconds(300);
+            while Progress::of(&world.amendments.latest).is_some() || !world.serves_everywhere() {
+                let (before, dropped) = (world.seated(), world.amendments.latest.epochs.dropped);
+                world.follow_for(works, millis(20))?;
+                let mut left = world.seated();
+                if before.iter().any(|it| !left.contains(it))
+                    || dropped < world.amendments.latest.epochs.dropped
+                {
+                    left.retain(|it| world.holds_every_record(*it));
+                    assert!(left.len() >= world.charter.majority(), "only {left:?}");
+                }
+                assert!(world.now() < end, "{}", world.describe_fleet());
+            }
+            world.follow_for(works, seconds(3))?;
+        }
+        for at in world.seated() {
+            let tries = accounts.iter().chain(&locked);
+            let tries = tries.map(|it| (*it, Op::Try(Guess::Right), at));
+            world.call_each(tries.collect(), true)?;
+        }
+        world.check_history()
+    }
+
+    /// Its last incarnation has fetched everything, and this one has read none of that.
+    #[test]
+    #[ignore = "slow"]
+    fn no_seat_is_added_for_a_box_that_is_only_present() {
+        let mut world = calm_with(0, 3, |it| {
+            plan(it);
+            (it.block_facts, it.tuning) = (1, Default::default());
+        });
+        let works = &mut Works::default();
+        world.enroll_and_age().unwrap();
+        let mut seats = Vec::from_iter(world.charter.seats.iter().copied().map(Some));
+        let chip = (works.blank.push_mut(Hardware::new(&mut world.dice))).public_key();
+        let site = world.site_of_seat(3);
+        seats.push(Some(SeatHolder { site, chip }));
+        let signed = world.sign_amendment(Provision::Seats(Target(seats)));
+        world.process(0).engine.vault.amend(signed).unwrap();
+        let has_come = |it: &World| it.machines.len() == 4;
+        while !has_come(&world) {
+            world.follow_for(works, millis(1)).unwrap();
+        }
+        world.kill(3);
+        let mut files = world.machines[0].hardware.image();
+        files.retain(|name, _| name.starts_with("segment") || name.starts_with("block"));
+        world.machines[3].hardware.restore(files);
+        world.hold_checks([3], seconds(3600));
+        world.start(3).unwrap();
+        world.follow_for(works, seconds(20)).unwrap();
+        let status = world.status(3).unwrap();
+        assert_eq!(
+            status.wholeness(),
+            Some(hushvault_kernel::Wholeness::Unchecked)
+        );
+        assert_eq!(status.total(|log| log.missing_records), 0);
+        assert!(world.seated().len() == 3 && status.in_force.stepping.is_none());
+        world.release_checks();
+        world.demand_arrival(works).unwrap();
     }
 
     /// A power cut takes a minority's segments. While they rebuild, slowly, the key and the seats change.

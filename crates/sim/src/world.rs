@@ -67,7 +67,7 @@ pub struct World {
     pub bound: Bound,
     pub wiretap: Wiretap,
     pub totals: Totals,
-    seed: u64,
+    pub seed: u64,
     options: Options,
 }
 
@@ -230,6 +230,7 @@ impl World {
         self.schedule_calls(self.plan.calls, self.plan.storm);
         self.schedule_changers(self.plan.bursts_of_changes, self.plan.storm);
         if !self.plan.load {
+            self.hold_checks_in_some_seeds(self.plan.storm);
             self.unleash_faults();
         }
         if self.plan.hostile {

@@ -16,11 +16,11 @@ use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Vault, VaultHandle};
 use crate::http::{BadRequest, Connection, HttpRequest};
-use crate::kernel::Status;
 use crate::kernel::amendment::{Amendment, Provision};
 use crate::kernel::events::Unanswered;
 use crate::kernel::governance::Charter;
 use crate::kernel::order::{OrderError, Signed, SignedOrder};
+use crate::kernel::{State, Status};
 use crate::metrics::Metrics;
 use crate::release::FullStatus;
 use crate::tuning::{
@@ -50,6 +50,7 @@ pub struct Admin {
 
 pub enum Call {
     Ready,
+    Serving,
     Metrics,
     Status,
     Report(Question),
@@ -105,7 +106,8 @@ impl Admin {
 
     async fn answer(&self, call: Call) -> Result<Page, Problem> {
         match call {
-            Call::Ready => self.ready().await,
+            Call::Ready => self.unhindered(readiness).await,
+            Call::Serving => self.unhindered(service).await,
             Call::Metrics => Ok(("text/plain; version=0.0.4", self.metrics().await.into())),
             Call::Status => Ok(json(&self.full_status().await?)),
             Call::Report(question) => self.report(question).await,
@@ -223,8 +225,11 @@ impl Admin {
         Ok(json(member.fleet()))
     }
 
-    async fn ready(&self) -> Result<Page, Problem> {
-        let page = readiness(&self.status().await?)?;
+    async fn unhindered(
+        &self,
+        judge: fn(&Status) -> Result<Page, Problem>,
+    ) -> Result<Page, Problem> {
+        let page = judge(&self.status().await?)?;
         let hindrance = (self.vault()?).with(|_, it| it.host().hindrance(it.situation()));
         if let Some(why) = hindrance.await.ok_or_else(|| self.not_running())? {
             return Err(Problem(UNAVAILABLE, why.into()));
@@ -287,6 +292,7 @@ pub fn decode(request: Result<HttpRequest, BadRequest>) -> Result<Call, Problem>
     let request = request.map_err(|bad| Problem(bad.status(), bad.to_string()))?;
     match (request.method, request.path) {
         ("GET", "/ready") => Ok(Call::Ready),
+        ("GET", "/serving") => Ok(Call::Serving),
         ("GET", "/metrics") => Ok(Call::Metrics),
         ("GET", "/status") => Ok(Call::Status),
         ("POST", "/report") => body(&request).map(Call::Report),
@@ -302,7 +308,7 @@ pub fn decode(request: Result<HttpRequest, BadRequest>) -> Result<Call, Problem>
         ("POST", "/order") => body(&request).map(Call::Order),
         _ => Err(Problem(
             "404 Not Found",
-            "try GET /ready, /metrics, /status, /fleet, /fleet-file or POST /report, /found, /order, /amendment".into(),
+            "try GET /ready, /serving, /metrics, /status, /fleet, /fleet-file or POST /report, /found, /order, /amendment".into(),
         )),
     }
 }
@@ -312,21 +318,24 @@ fn body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, Problem> {
         .map_err(|error| Problem(BAD_REQUEST, format!("bad JSON body: {error}")))
 }
 
+/// Operators' scripts empty the next disk on this word, so the box must be whole.
 fn readiness(status: &Status) -> Result<Page, Problem> {
-    match &status.halted {
-        Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
-        None if let Some(why) = status.stall => {
-            Err(Problem(UNAVAILABLE, format!("waiting: {why}")))
-        }
-        None if status.ready && status.whole => Ok((TEXT, "ready\n".into())),
-        None if let Some(why) = status.wholeness().filter(|_| !status.whole) => {
-            Err(Problem(UNAVAILABLE, format!("not whole: {why}")))
-        }
-        None => Err(Problem(
-            UNAVAILABLE,
-            "not seated, not in touch with a majority, or stopping".into(),
-        )),
+    let is_running = status.halted.is_none() && status.stall.is_none();
+    match status.wholeness().filter(|_| is_running && !status.whole) {
+        Some(why) => Err(Problem(UNAVAILABLE, format!("not whole: {why}"))),
+        None => service(status).map(|_| (TEXT, "ready\n".into())),
     }
+}
+
+fn service(status: &Status) -> Result<Page, Problem> {
+    let why = match (&status.halted, status.stall, status.wholeness()) {
+        _ if status.ready => return Ok((TEXT, "serving\n".into())),
+        (Some(why), ..) => format!("halted: {why}"),
+        (_, Some(why), _) => format!("waiting: {why}"),
+        (.., Some(why)) if status.state == Some(State::Abstaining) => format!("not present: {why}"),
+        _ => "not seated, not in touch with a majority, or stopping".into(),
+    };
+    Err(Problem(UNAVAILABLE, why))
 }
 
 fn taken(outcome: Result<(), OrderError>) -> Result<Page, Problem> {

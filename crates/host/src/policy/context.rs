@@ -16,7 +16,7 @@ pub enum Effect {
     Outcome(RequestId, Outcome),
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),
-    /// Run those of each log in order. The policy bounds how many wait.
+    /// Run those of each log in order, and checks beside them. The policy bounds how many wait.
     Store(Job),
     Notice(Notice),
 }
@@ -36,7 +36,7 @@ pub enum Duty {
 pub struct Shared {
     pub effects: Vec<Effect>,
     pub duty: Duty,
-    /// Each log's store jobs that are not yet done.
+    /// Each log's store jobs that are not yet done, but for checks.
     pub store_backlog: [usize; LOGS],
     /// For each log, the peer of each request for pages that is on its way.
     pub lenders: [Vec<Seat>; LOGS],
@@ -60,7 +60,9 @@ impl Shared {
 
 impl Context<'_> {
     pub fn push(&mut self, effect: Effect) {
-        if let Effect::Store(job) = &effect {
+        if let Effect::Store(job) = &effect
+            && !job.is_a_check()
+        {
             self.shared.store_backlog[job.log()] += 1;
         }
         self.shared.effects.push(effect);

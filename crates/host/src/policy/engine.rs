@@ -46,7 +46,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             Event::Upkeep(..) if self.vault.has_halted() => {}
             Event::Upkeep(log, done) => {
                 let (policy, at, files) = self.parts(log);
-                policy.shared.store_backlog[log] -= 1;
+                policy.shared.store_backlog[log] -= usize::from(!matches!(done, Done::Checked(_)));
                 let cx = &mut policy.shared.at(at);
                 policy.logs[log].upkeep.done(cx, files, done);
             }
@@ -115,9 +115,10 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
     pub fn pressure(&self) -> Pressure {
         let (at, policy) = (self.vault.situation(), self.vault.host().borrow());
         let boxes = at.linked.len() + 1;
+        let state = self.vault.state();
         Pressure {
-            serving: self.vault.takes_requests() && policy.hindrance(at).is_none(),
-            hears_a_majority: self.vault.hears_a_majority(),
+            serving: state.takes_requests() && policy.hindrance(at).is_none(),
+            hears_a_majority: state.hears_a_majority(),
             backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
         }
     }

@@ -53,7 +53,7 @@ use self::relay::Relay;
 use self::routes::{Relayed, Routes};
 use self::tuning::CALLS_TICKS;
 use self::upkeep::Upkeep;
-pub use self::upkeep::store::{Job, mark_of_doubt};
+pub use self::upkeep::store::Job;
 pub use self::words::Notice;
 use crate::kernel::host::{self, Candidacy, Host, Lead, Pace, Repairs};
 use crate::kernel::order::Incarnation;

@@ -143,6 +143,8 @@ pub const PARTITIONS_PER_TICK: u64 = 32;
 /// Between two looks for needless files, and one more for so many files.
 pub const TIDY_TICKS: u32 = 250;
 pub const FILES_PER_TIDY_TICK: usize = 16;
+/// Once replaced files have waited a minute for the check, it takes no rests. Erased records must be gone in ten.
+pub const TIDY_PATIENCE_TICKS: u32 = 3000;
 /// A lender remembers so many loans, to notice a page that is asked for again.
 pub const REMEMBERED_LOANS: usize = 256;
 /// A slow pass over a billion accounts then takes about a day.

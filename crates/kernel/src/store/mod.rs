@@ -8,6 +8,7 @@
 //! keeps every row on this box. The second lets every box rule alike, with no read.
 
 mod cache;
+mod check;
 mod chunks;
 mod folds;
 mod merging;
@@ -26,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use self::cache::distrust_the_cache;
+pub use self::check::{Check, mark_of_doubt};
 pub(crate) use self::merging::Merging;
 pub(crate) use self::purge::Purging;
 pub(crate) use self::schedule::{Cut, Schedule};
@@ -55,6 +57,8 @@ pub(crate) struct Store {
     shelf: Arc<Shelf>,
     /// Files that it could use, and that the disk fails to open.
     unreadable: Vec<Name>,
+    /// The disk had a [`mark_of_doubt`].
+    pub was_loaded_in_doubt: bool,
     /// By partition, the cut of the last fold, until that has been made. See [`folds`].
     owed_folds: BTreeMap<usize, Position>,
     /// The partitions whose damaged segments may make a sound one between them.
@@ -131,6 +135,7 @@ impl Store {
             from,
             shelf,
             unreadable: Vec::new(),
+            was_loaded_in_doubt: false,
             owed_folds: BTreeMap::new(),
             to_piece: BTreeSet::new(),
             unpurged: Successors::default(),
@@ -391,6 +396,12 @@ impl Store {
     pub fn covers(&self, worth: Worth, name: &Name, through: u64) -> bool {
         let stacks = &self.shelf.read(self.log).by_partition[self.numbers(name)];
         (stacks.iter()).all(|it| it.covers(worth, name.after.index, name.cut.index.min(through)))
+    }
+
+    /// Whether that is so of all its rows, by segments that this incarnation has itself read or written.
+    pub fn has_replaced(&self, worth: Worth, name: &Name) -> bool {
+        let stacks = &self.shelf.read(self.log).by_partition[self.numbers(name)];
+        (stacks.iter()).all(|it| it.is_known_to_cover(worth, name))
     }
 
     /// Every partition's segments reach from the log's beginning through this index.

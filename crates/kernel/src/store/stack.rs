@@ -87,6 +87,11 @@ impl Stack {
         cover(self.0.iter(), worth, (after, through))
     }
 
+    pub fn is_known_to_cover(&self, worth: Worth, name: &Name) -> bool {
+        let read = self.0.iter().filter(|it| it.was_found_sound());
+        cover(read, worth, (name.after.index, name.cut.index))
+    }
+
     /// Sound segments have every change from the log's beginning through this index.
     pub fn reach(&self) -> u64 {
         let mut cuts = self.0.iter().map(|it| it.name().cut.index);

@@ -3,6 +3,8 @@
 //! Each kernel takes stock of the pages that it has itself opened, and tells every peer. A box with no hole is whole on
 //! its own evidence. One with holes is excused only by peers that have read their disks and have *the same* holes.
 //! Silence, an error, a busy lender or a file that has just gone is no such word.
+//!
+//! A box that is only *present* votes, but tells its peers nothing: no stock and no service. Nothing is given up for it.
 
 #[cfg(test)]
 mod tests;
@@ -174,7 +176,11 @@ impl<H: Host> Vault<H> {
     }
 
     fn own_service(&self, wholeness: [Wholeness; LOGS]) -> Service {
-        match wholeness.into_iter().max().filter(|_| self.is_ready()) {
+        match wholeness
+            .into_iter()
+            .max()
+            .filter(|_| self.state().is_ready())
+        {
             Some(worst) if worst.is_a_copy() => Service::VotesAsACopy,
             Some(worst) if worst.has_caught_up() => Service::Votes,
             _ => Service::None,
@@ -194,7 +200,8 @@ impl<H: Host> Vault<H> {
     pub(super) fn tick_census(&mut self) {
         self.census.clock += 1;
         let is_due = self.census.clock >= self.census.next_round;
-        let is_settled = (self.census.last_told).is_some_and(|(_, it)| it > Service::None);
+        let is_settled = (self.census.last_told)
+            .is_some_and(|(stocks, it)| it > Service::None || stocks.contains(&Stock::Unchecked));
         if !is_due && is_settled && !self.abstains() {
             return;
         }

@@ -5,6 +5,7 @@ mod census;
 mod journaling;
 mod key_sharing;
 mod orders;
+mod readiness;
 mod reopening;
 mod rotating;
 mod seating;
@@ -27,8 +28,8 @@ use self::reopening::Reopener;
 use self::rotating::Begun;
 use self::wear::Wear;
 pub use self::welcoming::Unwelcome;
-use crate::base::hardware::{Position, Recall};
-use crate::base::tuning::{ANNOUNCE_TICKS, LISTENING_TICKS, Tuning};
+use crate::base::hardware::Position;
+use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::calls::OpeningId;
 use crate::calls::events::{Excerpt, Inquiry, Unanswered};
@@ -336,7 +337,7 @@ impl<H: Host> Vault<H> {
 
     /// Whether this box could stop now without leaving any log to wait for an election.
     pub fn has_handed_over(&self) -> bool {
-        !self.takes_part()
+        !self.state().takes_part()
             || self.logs.iter().all(|log| {
                 log.consensus
                     .view()
@@ -366,12 +367,15 @@ impl<H: Host> Vault<H> {
         let now = self.now();
         let wholeness: [_; LOGS] = std::array::from_fn(|log| self.wholeness(log));
         let recall = self.journal.found.recall;
+        let mut facts = self.facts(now);
+        facts.is_a_copy = wholeness.iter().all(|it| it.is_a_copy());
         let inexact_eras = self.logs.iter().flat_map(|log| log.ledger.inexact_eras());
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
-            ready: self.is_ready(),
-            whole: wholeness.iter().all(|it| it.is_a_copy()),
+            state: Some(facts.state()),
+            ready: facts.state().is_ready(),
+            whole: facts.is_a_copy,
             halted: self.halted.clone(),
             stall: self.stall(),
             reaches: self.cx.host.reached_by(&self.cx, self.cx.me.seat()),
@@ -392,44 +396,6 @@ impl<H: Host> Vault<H> {
                 log
             }),
         }
-    }
-
-    fn is_ready(&self) -> bool {
-        let (now, found) = (self.now(), &self.journal.found);
-        let in_touch = |log: &Replica| log.consensus.touch(&self.cx, now) <= Touch::Interrupted;
-        self.serves()
-            && !self.abstains()
-            && self.stall().is_none()
-            && !self.cx.leaving
-            && found.recall == Recall::Exact
-            && !found.is_stale()
-            && self.logs.iter().all(in_touch)
-    }
-
-    fn serves(&self) -> bool {
-        self.takes_part() && self.logs.iter().all(Replica::is_usable)
-    }
-
-    fn takes_part(&self) -> bool {
-        self.hears_a_majority() && self.logs_in_touch(Touch::Out) == LOGS && self.is_seated()
-    }
-
-    /// An election in one log only makes its clients wait. Silence in nearly all means that this box is the
-    /// one cut off, and its clients should go elsewhere at once. But a thread that was late must first read its links.
-    pub fn hears_a_majority(&self) -> bool {
-        let is_listening = self.silent_ticks < LISTENING_TICKS;
-        let at_worst = if is_listening {
-            Touch::Out
-        } else {
-            Touch::Late
-        };
-        self.halted.is_none() && self.logs_in_touch(at_worst) > 1
-    }
-
-    pub fn takes_requests(&self) -> bool {
-        // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
-        let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
-        self.serves() && is_in_era && self.stall().is_none() && !self.going && !self.abstains()
     }
 
     fn stall(&self) -> Option<Stall> {
@@ -497,16 +463,22 @@ impl<H: Host> Vault<H> {
         let join = Join {
             incarnation: self.cx.me,
             era: self.era,
-            fit: std::array::from_fn(|log| {
-                self.logs[log].is_current()
-                    && self.wholeness(log).has_caught_up()
-                    && !self.is_about_to_regain()
-            }),
+            fit: std::array::from_fn(|log| self.is_fit(log)),
         };
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
         }
+    }
+
+    /// A present box may take over from its own chip's last incarnation, which gives nothing up. Leaders add seats and
+    /// seat new chips by the same word, so for those it must have read its disk.
+    fn is_fit(&self, log: usize) -> bool {
+        let has_its_seat = self.in_each_log().all(|it| it.counts(self.cx.me.tenure()));
+        self.logs[log].is_current()
+            && !self.is_about_to_regain()
+            && ((has_its_seat && self.logs[log].is_present())
+                || self.wholeness(log).has_caught_up())
     }
 
     fn attend_clients(&mut self) {

@@ -410,6 +410,7 @@ mod tests {
         Status {
             release: String::new(),
             incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
+            state: None,
             ready: false,
             whole: false,
             halted: None,

@@ -28,10 +28,12 @@ impl World {
         let delay = match &input {
             _ if !self.hosts.borrow().is_hostile(index) => return Some(input),
             Input::Frame(..) | Input::Linked(_) | Input::Unlinked(_) => Lie::DelayFrame,
-            Input::RunJournalJob | Input::RunStoreJob if self.lies(index, Lie::WithholdJob) => {
+            Input::RunJournalJob | Input::RunStoreJob | Input::RunCheck
+                if self.lies(index, Lie::WithholdJob) =>
+            {
                 return None;
             }
-            Input::RunJournalJob | Input::RunStoreJob => Lie::DelayJob,
+            Input::RunJournalJob | Input::RunStoreJob | Input::RunCheck => Lie::DelayJob,
             Input::Call(_) | Input::Read(..) => Lie::DelayCall,
             _ => return Some(input),
         };

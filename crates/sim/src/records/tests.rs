@@ -1,4 +1,5 @@
 mod last_copies;
+mod presence;
 mod tallies;
 mod uneven_ledgers;
 mod wholeness;

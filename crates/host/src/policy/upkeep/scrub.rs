@@ -1,43 +1,50 @@
 //! The scrub reads a log's files over and over, so that damage is found before anyone needs what it hit.
 //!
-//! The files that the kernel has yet to check come first, and are read flat out: all of them after a start, after a
-//! jump to a peer's chain, and after any damage. The box counts as no copy until that is over.
+//! The box counts as no copy until it has read what the kernel has yet to: every segment after a start, after a jump to
+//! a peer's chain, and after any damage. That *check* runs beside the log's other work, and at leisure while the box
+//! serves. A file that anything speaks against is *surveyed* at once, in its turn among that work.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Task;
 use crate::kernel::segments::{Name, PAGE, Partition};
-use crate::kernel::{Files, Situation};
-use crate::policy::context::Context;
+use crate::kernel::{Check, Files, Situation};
+use crate::policy::context::{Context, Duty};
 use crate::policy::tuning::{ASK_AGAIN_TICKS, SCRUB_PAGES_PER_TICK, SCRUB_PASS_TICKS};
 
+#[derive(Default)]
 pub(super) struct Scrub {
-    unchecked: Vec<Name>,
-    /// Those that failed to be read, or that a peer has found wanting. They are read next.
+    checks: Vec<Check>,
+    is_checking: bool,
+    doubted: Vec<Name>,
+    /// Those that failed a check or a read, or that a peer has found wanting.
     suspects: Vec<Name>,
     next_retry: Duration,
+    surveying: Option<Name>,
     /// Of the slow pass, with their pages.
     left: Vec<(Name, u64)>,
     next_step: Duration,
-    reading: Option<Name>,
+    /// A step may wait for room, which it can take a survey to make. So no survey waits for it.
+    is_stepping: bool,
 }
 
 impl Scrub {
     pub fn new(cx: &Situation) -> Self {
         Self {
-            unchecked: Vec::new(),
-            suspects: Vec::new(),
-            next_retry: cx.now,
-            left: Vec::new(),
             next_step: cx.now + cx.ticks(SCRUB_PASS_TICKS),
-            reading: None,
+            ..Self::default()
         }
     }
 
     pub fn review(&mut self, cx: &Situation, files: &Files, lent_in_vain: &mut Vec<Name>) {
-        self.unchecked = files.unchecked();
-        self.unchecked.retain(|it| Some(*it) != self.reading);
+        self.doubted = files.doubted();
+        self.doubted.retain(|it| Some(*it) != self.surveying);
+        if self.checks.is_empty() && !self.is_checking {
+            self.checks = files.checks();
+            let is_in_hand = |name| self.suspects.contains(&name) || self.surveying == Some(name);
+            self.checks.retain(|it| !is_in_hand(it.name()));
+        }
         if cx.now >= self.next_retry && self.suspects.is_empty() {
             self.next_retry = cx.now + cx.ticks(ASK_AGAIN_TICKS);
             self.suspects = files.elusive();
@@ -46,16 +53,39 @@ impl Scrub {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, files: &Files) {
-        // A store that waits for room stays busy, and nothing is removed until the checks are over.
-        if self.reading.is_some() || (cx.store_is_busy(files.log()) && !cx.leaving) {
+    /// The new ledger has segments of its own, though under the same names.
+    pub fn reloaded(&mut self) {
+        self.checks.clear();
+    }
+
+    /// The check `is_awaited` if a commit or a removal may be waiting for it.
+    pub fn poll(&mut self, cx: &mut Context, files: &Files, is_awaited: bool) {
+        let log = files.log();
+        while !self.is_checking
+            && let Some(check) = self.checks.pop()
+        {
+            // A file that has replaced one of them has just been written.
+            if files.stands_on(&check.name()) {
+                let is_urgent = is_awaited || cx.shared.duty == Duty::Nothing;
+                self.is_checking = true;
+                cx.store(log, Task::Check { check, is_urgent });
+            }
+        }
+        // A store that waits for room stays busy, and a survey may let it remove files.
+        if self.surveying.is_some() || (cx.store_is_busy(log) && !cx.leaving) {
             return;
         }
-        let urgent = self.unchecked.pop().or_else(|| self.suspects.pop());
-        self.reading = urgent.or_else(|| self.next_of_the_pass(cx, files));
-        if let Some(name) = self.reading {
-            let is_urgent = urgent.is_some();
-            cx.store(files.log(), Task::Scrub { name, is_urgent });
+        self.surveying = self.doubted.pop().or_else(|| self.suspects.pop());
+        if let Some(name) = self.surveying {
+            let is_urgent = true;
+            cx.store(log, Task::Scrub { name, is_urgent });
+        } else if !self.is_stepping
+            && !self.is_checking
+            && let Some(name) = self.next_of_the_pass(cx, files)
+        {
+            let is_urgent = false;
+            self.is_stepping = true;
+            cx.store(log, Task::Scrub { name, is_urgent });
         }
     }
 
@@ -82,7 +112,15 @@ impl Scrub {
         next.map(|(name, _)| name)
     }
 
-    pub fn checked(&mut self) {
-        self.reading = None;
+    pub fn checked(&mut self, suspect: Option<Name>) {
+        self.is_checking = false;
+        self.suspects.extend(suspect);
+    }
+
+    pub fn surveyed(&mut self, was_urgent: bool) {
+        match was_urgent {
+            true => self.surveying = None,
+            false => self.is_stepping = false,
+        }
     }
 }

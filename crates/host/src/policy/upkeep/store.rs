@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::kernel::hardware::Disk;
 use crate::kernel::segments::{Name, PAGE};
-use crate::kernel::{self, Seat, StoreJob, StoreWorker, Survey};
+use crate::kernel::{self, Check, Seat, StoreJob, StoreWorker, Survey, mark_of_doubt};
 use crate::policy::Event;
 use crate::policy::messages::Pages;
 
@@ -27,6 +27,10 @@ pub enum Task {
         name: Name,
         is_urgent: bool,
     },
+    Check {
+        check: Check,
+        is_urgent: bool,
+    },
     List,
     Remove(Vec<Name>),
     /// Writes the log's mark of doubt, or removes it.
@@ -37,7 +41,12 @@ pub enum Done {
     Nothing,
     Read(Seat, Pages, Bytes),
     Finished(Box<Survey>),
-    Scrubbed(Box<Survey>),
+    Scrubbed {
+        survey: Box<Survey>,
+        was_urgent: bool,
+    },
+    /// With the file, if some page did not open.
+    Checked(Option<Name>),
     /// The log's files, and whether it has a mark of doubt.
     Listed(Vec<Name>, bool),
 }
@@ -48,6 +57,11 @@ impl Job {
             Self::Vault(job) => job.log(),
             Self::Upkeep(log, _) => *log,
         }
+    }
+
+    /// It needs no other job, and none waits for it.
+    pub fn is_a_check(&self) -> bool {
+        matches!(self, Self::Upkeep(_, Task::Check { .. }))
     }
 
     /// From 1, if nothing waits for it, to 0 if it should run flat out.
@@ -62,13 +76,15 @@ impl Job {
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Vault(job) => job.is_urgent(),
-            Self::Upkeep(_, Task::Scrub { is_urgent, .. }) => *is_urgent,
+            Self::Upkeep(_, Task::Scrub { is_urgent, .. } | Task::Check { is_urgent, .. }) => {
+                *is_urgent
+            }
             Self::Upkeep(_, task) => !matches!(task, Task::List | Task::Remove(_)),
         }
     }
 
-    /// Whether it needs no room, needs no earlier job, and leads to removals. Nothing is removed before the files in
-    /// use have been checked.
+    /// Whether it needs no room, needs no earlier job, and leads to removals. No file is removed before those that
+    /// replace it have been read.
     pub fn may_make_room(&self) -> bool {
         match self {
             Self::Upkeep(_, Task::Scrub { name, is_urgent }) => {
@@ -98,10 +114,6 @@ impl Job {
     }
 }
 
-pub fn mark_of_doubt(log: usize) -> String {
-    format!("doubt-{log}")
-}
-
 /// One bad sector fails the whole of a long read. It is sent as zeros, so that the pages around it still get there.
 fn read_for_a_peer(disk: &impl Disk, Pages { file, first, count }: &Pages) -> Vec<u8> {
     let read = |page: u64, count: u64| disk.read(file, page * PAGE as u64, count as usize * PAGE);
@@ -124,7 +136,12 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
         Task::Finish(name) => return Ok(Done::Finished(store.finish(name)?.into())),
         Task::Scrub { name, is_urgent } => {
-            return Ok(Done::Scrubbed(store.scrub(name, is_urgent)?.into()));
+            let (survey, was_urgent) = (store.scrub(name, is_urgent)?.into(), is_urgent);
+            return Ok(Done::Scrubbed { survey, was_urgent });
+        }
+        Task::Check { check, .. } => {
+            let name = check.name();
+            return Ok(Done::Checked((!check.run(disk)).then_some(name)));
         }
         Task::List => {
             let (mut own, mut is_marked) = (BTreeMap::new(), false);

@@ -1,5 +1,5 @@
 //! Removes the files that a log no longer needs. One goes at the second look that finds it needless, since a call or a
-//! peer may still be reading it at the first.
+//! peer may still be reading it at the first. It is needless only once this incarnation has read or written the files that replace it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,13 +8,15 @@ use super::Task;
 use crate::kernel::Files;
 use crate::kernel::segments::Name;
 use crate::policy::context::Context;
-use crate::policy::tuning::{FILES_PER_TIDY_TICK, TIDY_TICKS};
+use crate::policy::tuning::{FILES_PER_TIDY_TICK, TIDY_PATIENCE_TICKS, TIDY_TICKS};
 
 #[derive(Default)]
 pub(super) struct Tidy {
     is_listing: bool,
     next_look: Duration,
     needless: BTreeSet<Name>,
+    /// Since when every look has found remnants.
+    keeps_since: Option<Duration>,
     /// The segments that the last look found, and that the ledger does not stand on. `None` before the first.
     pub spare: Option<Vec<Name>>,
 }
@@ -26,26 +28,31 @@ impl Tidy {
         }
     }
 
-    /// Spare segments that nothing sound has replaced. They are damaged, and may have the last copy of some page.
+    /// Spare segments that nothing known to be sound has replaced. They may have the last copy of some page.
     pub fn remnants(&self) -> impl Iterator<Item = Name> {
         let spare = self.spare.iter().flatten().copied();
         spare.filter(|it| !self.needless.contains(it))
     }
 
-    /// Until the files in use have been checked, those that they replace are kept.
+    /// Whether it has long kept files that only the check can make needless. No purge reaches those.
+    pub fn is_kept_waiting(&self, cx: &Context) -> bool {
+        (self.keeps_since).is_some_and(|it| !cx.within(TIDY_PATIENCE_TICKS, it))
+    }
+
     pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>) {
-        let trusts = files.unchecked().is_empty();
         let ticks = TIDY_TICKS + (names.len() / FILES_PER_TIDY_TICK) as u32;
         (self.is_listing, self.next_look) = (false, cx.now + cx.ticks(ticks));
         files.expire_blocks();
         let mut unused = Vec::from_iter(names.into_iter().filter(|it| !files.stands_on(it)));
         let needless = BTreeSet::from_iter(files.needless(unused.iter().copied()));
-        let is_due = |it: &mut Name| trusts && needless.contains(it) && self.needless.contains(it);
+        let is_due = |it: &mut Name| needless.contains(it) && self.needless.contains(it);
         let due = Vec::from_iter(unused.extract_if(.., is_due));
         if !due.is_empty() {
             cx.store(files.log(), Task::Remove(due));
         }
         unused.retain(|it| it.partition.is_some());
         (self.needless, self.spare) = (needless, Some(unused));
+        let keeps_any = self.remnants().next().is_some();
+        self.keeps_since = keeps_any.then(|| self.keeps_since.unwrap_or(cx.now));
     }
 }

@@ -84,6 +84,8 @@ pub(crate) struct Replica {
     swept: (u64, Duration),
     /// It has counted as a copy since its ledger was loaded.
     has_been_whole: bool,
+    /// That lets it vote, and give nothing up.
+    has_been_present: bool,
     /// Something has reached it since its last poll. A tick counts, so nothing waits for longer than that.
     is_stirred: bool,
     /// As leader, when it last applied a batch of each box.
@@ -105,6 +107,7 @@ impl Replica {
             log,
             consensus,
             has_been_whole: false,
+            has_been_present: false,
             is_stirred: true,
             senders: BTreeMap::new(),
             lasting: Lasting::default(),
@@ -218,7 +221,8 @@ impl Replica {
                     self.ledger.keep_the_events_of(earlier);
                     self.ledger.store.move_to(shelf);
                     self.storage.stand_on(&self.ledger);
-                    (self.has_been_whole, self.storage.lost) = (false, None);
+                    (self.has_been_whole, self.has_been_present) = (false, false);
+                    self.storage.lost = None;
                     self.find_stranded();
                     self.consensus.abstain(true);
                     cx.notice(Notice::Reloaded(self.log));
@@ -399,29 +403,35 @@ impl Replica {
     }
 
     pub fn stock(&self) -> Stock {
-        let has_doubts = || self.storage.unchecked_blocks(&self.ledger).next().is_some();
+        (self.flaw_in_the_chain()).unwrap_or_else(|| self.ledger.store.stock())
+    }
+
+    /// It would be whole, if the pages that it has yet to read were sound. That is enough to vote, and for nothing else.
+    pub fn is_present(&self) -> bool {
+        self.flaw_in_the_chain().is_none() && !self.is_rewriting() && self.ledger.store.is_present()
+    }
+
+    fn flaw_in_the_chain(&self) -> Option<Stock> {
         if self.pending.is_some() || self.storage.is_loading || self.must_reload {
-            Stock::Behind
-        } else if has_doubts() {
-            Stock::Unchecked
-        } else {
-            self.ledger.store.stock()
+            return Some(Stock::Behind);
         }
+        (self.storage.unchecked_blocks(&self.ledger).next()).map(|_| Stock::Unchecked)
     }
 
     pub fn is_rewriting(&self) -> bool {
         self.storage.lost_bytes > 0
     }
 
-    /// A box counts toward no commit until it has caught up. One that has been whole goes on counting while it mends
+    /// A box counts toward no commit until it has caught up. One that has been present goes on counting while it mends
     /// later damage, since it holds all that it acknowledges. One that was only level stops if a peer `offers_more`.
     pub fn vote_by(&mut self, wholeness: Wholeness, offers_more: bool) {
         self.has_been_whole |= wholeness.is_a_copy();
+        self.has_been_present = self.has_been_present || self.has_been_whole || self.is_present();
         self.storage.lost = (wholeness == Wholeness::WholeButForTheLost)
             .then(|| self.stock().holes())
             .flatten();
         let was_level = !self.consensus.abstains() && !offers_more;
-        let votes = self.has_been_whole || wholeness.has_caught_up() || was_level;
+        let votes = self.has_been_present || wholeness.has_caught_up() || was_level;
         self.consensus.abstain(!votes);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digests, Wholeness};
+use super::{Digests, State, Wholeness};
 use crate::base::hardware::{Marks, Position, Recall};
 use crate::base::{LOGS, Seat};
 use crate::governance::amendment::{InForce, Tenure};
@@ -17,9 +17,12 @@ pub struct Status {
     /// The release that this box runs.
     pub release: String,
     pub incarnation: Incarnation,
-    /// Seated and caught up in every log, in touch with a majority, with exact marks, and not about to stop.
+    /// Release 0.3.0 left it out.
+    #[serde(default)]
+    pub state: Option<State>,
+    /// It votes and takes calls: its state is present or whole.
     pub ready: bool,
-    /// Its [`Wholeness`] makes it a copy. A box that has met damage serves, but no other may go on the strength of it.
+    /// Its [`Wholeness`] makes it a copy. Without that a box may serve, but no other disk may go on the strength of it.
     pub whole: bool,
     /// Why the box has stopped, if it has.
     pub halted: Option<String>,

@@ -1,4 +1,4 @@
-//! Whether a box holds every record. Its vote, its readiness and every change of seats go by this.
+//! Whether a box holds every record. All that gives a copy up goes by this.
 
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ impl Wholeness {
         self <= Self::WholeButForTheLost
     }
 
-    /// There is nothing left that it could fetch, so it may be given a vote.
+    /// It has read every page, and there is nothing left that it could fetch.
     pub fn has_caught_up(self) -> bool {
         self <= Self::Level
     }

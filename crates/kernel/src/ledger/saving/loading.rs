@@ -10,8 +10,8 @@ use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_REPLAYED_BYTES;
 use crate::governance::keys::Keys;
 use crate::ledger::Ledger;
-use crate::store::Worth;
 use crate::store::segments::{Name, Partition, Segment};
+use crate::store::{Worth, mark_of_doubt};
 
 /// A file of this name, and then an index, says that the box has left its own chain for one that reaches so far. Whoever
 /// forges or removes it gets no ledger that he could not get by removing blocks.
@@ -27,6 +27,7 @@ struct Listing {
     /// The oldest comes first.
     blocks: Vec<Name>,
     reloads: Vec<u64>,
+    is_in_doubt: bool,
     bridge: Option<Bridge>,
 }
 
@@ -46,6 +47,7 @@ impl Listing {
             segments,
             blocks,
             reloads: files.iter().filter_map(index).collect(),
+            is_in_doubt: files.contains(&mark_of_doubt(log)),
             bridge: None,
         }
     }
@@ -115,6 +117,7 @@ impl Ledger {
                 continue;
             };
             let mut ledger = Self::new(keys, log);
+            ledger.store.was_loaded_in_doubt = files.is_in_doubt;
             ledger.store.split_to(notes.progress.schedule.bits);
             for name in &files.segments {
                 if may_stand_on(&notes.tip, &ledger.store, name)

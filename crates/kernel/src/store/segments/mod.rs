@@ -215,6 +215,21 @@ impl Segment {
         self.finding() == Finding::Unread || (self.is_damaged() && self.was_found_sound())
     }
 
+    /// It is unread, and nothing is known against it.
+    pub(crate) fn is_merely_unread(&self) -> bool {
+        self.finding() == Finding::Unread && !self.is_damaged() && !self.name.lacks_records
+    }
+
+    /// Reads every page, and returns whether all open. It takes back no finding, and no damage that a call has met.
+    pub(crate) fn confirm(&self, disk: &impl Disk) -> bool {
+        let (damaged, flaws) = self.read_every_page(disk);
+        let mut finding = self.finding.lock().unwrap_or_else(PoisonError::into_inner);
+        if damaged.is_empty() && *finding == Finding::Unread {
+            *finding = Finding::Read(flaws);
+        }
+        damaged.is_empty()
+    }
+
     pub(crate) fn note(&self, finding: Finding) {
         *self.finding.lock().unwrap_or_else(PoisonError::into_inner) = finding;
         if finding != Finding::Unread {

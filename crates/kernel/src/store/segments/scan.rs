@@ -138,6 +138,12 @@ impl Segment {
 
     /// Reads every page, and notes what it finds. Returns those that do not open, or do not join the page before.
     pub fn damaged_pages(&self, disk: &impl Disk) -> Vec<u64> {
+        let (damaged, flaws) = self.read_every_page(disk);
+        self.note(Finding::Read(flaws));
+        damaged
+    }
+
+    pub(super) fn read_every_page(&self, disk: &impl Disk) -> (Vec<u64>, Flaws) {
         let (mut damaged, mut covered) = (Vec::new(), None);
         let mut flaws = Flaws::default();
         let end = self.summary.pages();
@@ -185,7 +191,6 @@ impl Segment {
             let hash = blake3::hash(&encode(&damaged));
             flaws.pages = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) | 1;
         }
-        self.note(Finding::Read(flaws));
-        damaged
+        (damaged, flaws)
     }
 }

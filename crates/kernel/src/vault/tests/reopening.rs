@@ -1,6 +1,7 @@
 //! One box's part in a reopening. The test speaks for its two peers and its journal.
 
 use super::*;
+use crate::base::hardware::Recall;
 use crate::consensus::frames::{Stance, Support};
 use crate::fixtures::order;
 use crate::governance::ballot::Warrant;

@@ -11,7 +11,7 @@ use crate::hardware::Hardware;
 
 const CRAWL: u64 = 100;
 
-fn take_segments(world: &mut World, index: usize) -> Image {
+pub(super) fn take_segments(world: &mut World, index: usize) -> Image {
     let mut taken = Image::new();
     world.edit_disk(index, |image| {
         taken.extend(image.extract_if(.., |name, _| name.starts_with("segment")))
@@ -36,7 +36,7 @@ fn reopen_with_hollow(world: &mut World, hollow: &[usize]) -> Checked {
     world.run_for(seconds(10))
 }
 
-fn keeping<const N: usize>(world: &World, seats: [Seat; N]) -> Provision {
+pub(super) fn keeping<const N: usize>(world: &World, seats: [Seat; N]) -> Provision {
     let all = (0..).zip(&world.charter.seats);
     Provision::Seats(Target(
         all.map(|(seat, it)| seats.contains(&seat).then_some(*it))
@@ -44,17 +44,17 @@ fn keeping<const N: usize>(world: &World, seats: [Seat; N]) -> Provision {
     ))
 }
 
-fn seats(world: &World) -> usize {
+pub(super) fn seats(world: &World) -> usize {
     says(world, 0).in_force.charter.size()
 }
 
-fn new_chip(seat: Seat) -> Provision {
+pub(super) fn new_chip(seat: Seat) -> Provision {
     let chip = Custodian::generate().public_key();
     Provision::NewChip { seat, chip }
 }
 
 /// Whether box 0 takes it. Nobody offers it again.
-fn offer(world: &mut World, change: Provision) -> bool {
+pub(super) fn offer(world: &mut World, change: Provision) -> bool {
     let order = world.next_amendment(change);
     let signed = hushvault_ops::ceremony::sign(order, &world.custodians.keys);
     let is_taken = world.process(0).engine.vault.amend(signed.clone()).is_ok();

@@ -25,7 +25,7 @@ use crate::ledger::history::{Checkpoint, Tip};
 use crate::ledger::saving::chain::Chain;
 use crate::ledger::saving::worker::{Content, StoreJob, Survey, Task};
 use crate::store::segments::{Finding, Name, Partition, Segment};
-use crate::store::{Cut, Gap, Holes, Worth};
+use crate::store::{Check, Cut, Gap, Holes, Worth};
 
 #[derive(Default)]
 pub(crate) struct Storage {
@@ -271,6 +271,20 @@ impl Files<'_> {
         self.storage.unchecked(self.ledger).into_keys().collect()
     }
 
+    /// Those of them that only a survey can clear, since something speaks against them.
+    pub fn doubted(&self) -> Vec<Name> {
+        let mut segments = self.segments(Partition::ALL);
+        segments.retain(|it| it.is_unchecked() && !it.is_merely_unread());
+        let names = segments.iter().map(|it| it.name());
+        let names = names.chain(self.storage.unchecked_blocks(self.ledger));
+        Vec::from_iter(BTreeSet::from_iter(names))
+    }
+
+    /// For the others.
+    pub fn checks(&self) -> Vec<Check> {
+        self.ledger.store.checks()
+    }
+
     /// Files that the disk has failed to read, or no longer shows. That may pass.
     pub fn elusive(&self) -> Vec<Name> {
         self.ledger.store.elusive()
@@ -308,13 +322,13 @@ impl Files<'_> {
         !self.storage.is_behind && !self.storage.is_loading
     }
 
-    /// Those of these files whose every change is in others that this box stands on, or keeps.
+    /// Those of these files whose every change is in others that this box stands on or keeps, and has read or written.
     pub fn needless(&self, names: impl Iterator<Item = Name>) -> Vec<Name> {
         let (store, chain) = (&self.ledger.store, &self.ledger.chain);
         let kept = self.keeps_chain_after();
         // Memory may never have had its rows, if a start could not read it.
-        let is_merged =
-            |it: &Name| it.cut.index <= kept && store.covers(Worth::Sound, it, u64::MAX);
+        let is_merged = |it: &Name| it.cut.index <= kept && store.has_replaced(Worth::Sound, it);
+        let trusts_the_chain = self.storage.unchecked_blocks(self.ledger).next().is_none();
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
             None if self.storage.stranded >= Some(name.after.index) => false,
@@ -324,11 +338,11 @@ impl Files<'_> {
                     true => Worth::by_name(name),
                     false => Worth::Sound,
                 };
-                partition.bits() <= store.bits() && store.covers(worth, name, u64::MAX)
+                partition.bits() <= store.bits() && store.has_replaced(worth, name)
             }
             None => {
                 name.cut.index < self.storage.flushed_through
-                    && (is_merged(name) || name.after.index >= chain.from())
+                    && (is_merged(name) || (trusts_the_chain && name.after.index >= chain.from()))
             }
         };
         Vec::from_iter(names.filter(is_needless))

@@ -3,6 +3,7 @@
 mod bounds;
 mod fetching;
 mod piecing;
+mod presence;
 mod purging;
 
 use std::collections::BTreeMap;

@@ -67,6 +67,26 @@ fn a_purge_leaves_no_ended_record_through_splits_folds_and_late_merges() {
     }
 }
 
+/// No purge reaches a file that has been replaced.
+#[test]
+fn ended_records_leave_every_file_though_the_old_segments_are_still_unread() {
+    let mut copy = Copy::of_scale(3, 16);
+    copy.serve(900);
+    copy.restart();
+    let checks = copy.files().checks().into_iter();
+    for check in checks.filter(|it| !it.name().is_old()) {
+        assert!(check.run(&copy.worker.disk));
+    }
+    for _ in 0..8 {
+        (0..10).for_each(|_| copy.apply(3, false));
+        copy.work();
+    }
+    assert!(copy.ended_records() > 0);
+    copy.purge();
+    assert_eq!((copy.ended_records(), copy.check()), (0, vec![]));
+    assert_eq!(copy.ledger.store.stock(), Stock::Unchecked);
+}
+
 #[test]
 fn a_start_purges_what_had_ended_long_before_it() {
     for entries in [150, 300, 900] {
