@@ -50,6 +50,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Carried heads, and lanes that forget](carried-heads.md): ruling on an account that is on the disk
 - [Segment files](segments.md): accounts on the disk, in pages that prove absence
 - [When a box counts as a copy](wholeness.md): one state for votes, readiness and seats, and what proves that a page is lost
+- [Present before whole](presence.md): a box votes while it reads its disk, and nothing is given up for it until it has
 - [Purging erased records](purging.md): within ten minutes, without rewriting the disk
 - [Noticing that two ledgers differ](comparing-ledgers.md)
 - [The store](the-store.md): one rule for restarts, rebuilds and repair, and why holes went

@@ -6,6 +6,8 @@ Each time a box passed for a copy that it was not. Five functions decided that, 
 Two demands pull apart. Silence, an error or a removed file must never prove that a record is lost. Yet a page that really is on no box must cost only its own accounts.
 If no box with a hole could vote, one such page would close the vault for good.
 
+**Since then** a box [votes before it has read its disk](presence.md). What makes it a copy is unchanged.
+
 ## The design
 
 **The kernel takes stock.** Each segment carries what this incarnation found when it read every page, or wrote them. One that has only been opened is unread, however the ledger came by it.

@@ -30,6 +30,44 @@ tests:
       - {expr: *firing, eval_time: 13m, exp_samples: []}
       - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="BoxDown"}', value: 2}]}
 
+  - name: restarts take the votes faster than they come back
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_seats{instance="a"}', values: 45x5}
+      - {series: 'hushvault_ready{instance="a"}', values: 45x5}
+      - {series: 'hushvault_log_seated{instance="a", log="0"}', values: 45 28 45 45}
+      - {series: 'hushvault_log_seated{instance="a", log="1"}', values: 45 28 27 45}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: &votes [{labels: '{alertname="VotesRunningOut"}', value: 1}]}
+      - {expr: *firing, eval_time: 3m, exp_samples: []}
+
+  - name: one restart of three boxes raises nothing, but two of five do
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_seats{instance="a"}', values: 3 3 5 5}
+      - {series: 'hushvault_ready{instance="a"}', values: 3 3 5 5}
+      - {series: 'hushvault_log_seated{instance="a", log="0"}', values: 3 2 4 3}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 3m, exp_samples: *votes}
+
+  - name: all boxes serve, while first a minority and then a majority have yet to read their disks
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_seats{instance="a"}', values: 45x300}
+      # Those of the last release.
+      - {series: 'hushvault_ready{instance="a"}', values: 23x10 22x4 23x285}
+      - {series: 'hushvault_ready{instance="b"}', values: 22x300}
+      - {series: 'hushvault_whole{instance="b"}', values: 0x280 22x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 13m, exp_samples: [{labels: '{alertname="TooFewWholeBoxes"}', value: 1}]}
+      - {expr: *firing, eval_time: 200m, exp_samples: []}
+      - {expr: *firing, eval_time: 250m, exp_samples: [{labels: '{alertname="WholeBoxesAtRisk"}', value: 1}]}
+      - {expr: *firing, eval_time: 290m, exp_samples: []}
+
   - name: a record that comes within a minute raises nothing, but one that no peer supplies does
     interval: 1m
     input_series:

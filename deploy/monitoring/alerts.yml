@@ -8,6 +8,12 @@ groups:
         expr: max(hushvault_seats) or count(up{job="hushvault"})
       - record: hushvault:spare_boxes
         expr: (sum(hushvault_ready) or vector(0)) - floor(hushvault:seats / 2) - 1
+      # A box that is cut off or waits for its disk keeps its vote. One that restarts needs a majority to get it back.
+      - record: hushvault:spare_votes
+        expr: sum(min by (instance) (hushvault_log_seated)) - floor(hushvault:seats / 2) - 1
+      # Release 0.3.0 has no `hushvault_whole`, and reads its disk before it is ready.
+      - record: hushvault:spare_copies
+        expr: (sum(hushvault_ready unless on (instance) hushvault_whole == 0) or vector(0)) - floor(hushvault:seats / 2) - 1
       # Every box has the same totals, but one that is catching up replays them from zero.
       - record: hushvault:wrong_guesses
         expr: sum(max by (log) (hushvault_log_wrong_guesses and on (instance) hushvault_ready == 1))
@@ -40,6 +46,31 @@ groups:
         annotations:
           summary: Losing one more site could close the vault. Restart nothing that is ready.
           runbook: docs/runbook.md#a-dead-site
+
+      # It does not wait, since restarts can take the last votes within a minute. One restart never raises it.
+      - alert: VotesRunningOut
+        expr: hushvault:spare_votes < hushvault:seats / 10 and hushvault:spare_votes < ceil(hushvault:seats / 2) - 2
+        labels: {severity: page}
+        annotations:
+          summary: A few more restarts would close the vault. Stop whatever restarts boxes.
+          runbook: docs/runbook.md#keeping-restarts-short
+
+      - alert: TooFewWholeBoxes
+        expr: hushvault:spare_copies < 0 and hushvault:spare_boxes >= 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The vault serves, but no majority is known to hold every record. Empty no disk.
+          runbook: docs/runbook.md#keeping-restarts-short
+
+      # A rolling restart uses this margin up, for three readings of a disk.
+      - alert: WholeBoxesAtRisk
+        expr: hushvault:spare_copies < hushvault:seats / 5 and hushvault:spare_boxes >= hushvault:seats / 5
+        for: 4h
+        labels: {severity: ticket}
+        annotations:
+          summary: Many boxes serve and do not become whole. Losing one site could leave no whole majority.
+          runbook: docs/runbook.md#keeping-restarts-short
 
       - alert: BoxDown
         expr: up{job="hushvault"} == 0 or hushvault_ready == 0

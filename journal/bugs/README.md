@@ -299,6 +299,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A rebuilding box waited for a neighbour that it no longer asked](wait-for-a-silent-neighbour.md)
 - [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
+- [Restarts that never overlapped closed the vault](spaced-restarts-close-the-vault.md)
+- [A step of the slow pass could keep a full disk from being tidied](slow-pass-blocks-the-tidying.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
 - [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
 - [A box with a hung disk kept a damaged majority from serving](hung-box-claims-to-be-whole.md)

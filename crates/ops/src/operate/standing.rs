@@ -331,6 +331,12 @@ impl BoxStanding {
                     .any(|log| log.seated || log.leader.is_some()),
             reaches: status.reaches.clone(),
             state: match status.total(|log| log.missing_records) {
+                _ if !ready && is_serving => {
+                    format!(
+                        "present, not whole; {}",
+                        why_not_ready(status, eras, serves)
+                    )
+                }
                 _ if !ready => why_not_ready(status, eras, serves),
                 _ if status.wholeness() == Some(Wholeness::Whole) => "ready".into(),
                 0 => "ready".into(),
@@ -490,6 +496,12 @@ impl fmt::Display for Standing {
             era,
             ..
         } = self;
+        if let present @ 1.. = self.serving - ready {
+            write!(
+                f,
+                "\nBoxes that vote and take calls, but count as no copy yet: {present}."
+            )?;
+        }
         write!(
             f,
             "\n{ready} of {} boxes are ready in era {era}, and {majority} are needed: ",

@@ -144,8 +144,19 @@ impl Copy {
         (self.storage).tend(&mut self.ledger, &Tuning::USUAL, line)
     }
 
-    /// Flushes, merges and removes all that is due.
+    /// Checks, flushes, merges and removes all that is due.
     fn work(&mut self) {
+        self.run_checks();
+        self.work_unchecked();
+    }
+
+    /// Returns the segments that fail.
+    fn run_checks(&self) -> Vec<Name> {
+        let run = |it: Check| Some(it.name()).filter(|_| !it.run(&self.worker.disk));
+        Vec::from_iter(self.ledger.store.checks().into_iter().filter_map(run))
+    }
+
+    fn work_unchecked(&mut self) {
         self.flush();
         while let Some(StoreJob(_, Task::Merge(it, _))) = self.next_merge(&mut vec![]) {
             let merged = it

@@ -11,21 +11,15 @@ fn inner_page(copy: &mut Copy) -> (Name, usize) {
     (largest, PAGE)
 }
 
-fn run_checks(copy: &mut Copy) -> Vec<Name> {
-    let run = |it: Check| (it.name(), it.run(&copy.worker.disk));
-    let results = Vec::from_iter(copy.ledger.store.checks().into_iter().map(run));
-    Vec::from_iter(results.into_iter().filter(|it| !it.1).map(|it| it.0))
-}
-
 #[test]
 fn a_store_with_a_rotten_inner_page_is_present_until_that_is_found_and_never_full() {
-    let mut copy = Copy::new(5);
+    let mut copy = Copy::of_scale(5, 64);
     copy.serve(600);
     let (name, at) = inner_page(&mut copy);
     copy.worker.disk.file(&name.to_string())[at] ^= 1;
     copy.restart();
     assert!(copy.ledger.store.is_present());
-    assert_eq!(run_checks(&mut copy), [name]);
+    assert_eq!(copy.run_checks(), [name]);
     assert_eq!(copy.ledger.store.stock(), Stock::Unchecked);
     copy.scrub(name);
     assert!(!copy.ledger.store.is_present());
@@ -40,7 +34,7 @@ fn a_missing_or_short_file_or_a_mark_of_doubt_leaves_a_store_absent() {
         |copy, _| drop(copy.worker.disk.0.insert(mark_of_doubt(0), vec![0])),
     ];
     for harm in harms {
-        let mut copy = Copy::new(5);
+        let mut copy = Copy::of_scale(5, 64);
         copy.serve(600);
         let (name, _) = inner_page(&mut copy);
         harm(&mut copy, name.to_string());
@@ -51,7 +45,7 @@ fn a_missing_or_short_file_or_a_mark_of_doubt_leaves_a_store_absent() {
 
 #[test]
 fn a_check_takes_back_no_damage_that_a_call_has_met_meanwhile() {
-    let mut copy = Copy::new(5);
+    let mut copy = Copy::of_scale(5, 64);
     copy.serve(600);
     copy.restart();
     let (checks, (name, at)) = (copy.files().checks(), inner_page(&mut copy));
@@ -75,6 +69,6 @@ fn a_replaced_file_is_needless_only_once_what_replaces_it_has_been_read() {
     assert!(replaced.iter().any(|it| it.partition.is_none()));
     copy.restart();
     assert_eq!(copy.files().needless(replaced.iter().copied()), []);
-    assert_eq!(run_checks(&mut copy), []);
+    assert_eq!(copy.run_checks(), []);
     assert_eq!(copy.files().needless(replaced.iter().copied()), replaced);
 }

@@ -14,12 +14,16 @@ use crate::store::{Step, Stock};
 
 impl Copy {
     fn purge(&mut self) {
+        self.blank();
+        self.work();
+    }
+
+    fn blank(&mut self) {
         if let Some(purge) = Purge::begin(&mut self.ledger, &Counters) {
             self.flush();
             let done = purge.run(&mut self.worker.disk, &self.keys, &Counters);
             (self.storage).purged(&mut self.ledger, done.unwrap(), Duration::ZERO);
         }
-        self.work();
     }
 
     /// In any file.
@@ -73,16 +77,19 @@ fn ended_records_leave_every_file_though_the_old_segments_are_still_unread() {
     let mut copy = Copy::of_scale(3, 16);
     copy.serve(900);
     copy.restart();
+    copy.purge();
+    copy.restart();
     let checks = copy.files().checks().into_iter();
     for check in checks.filter(|it| !it.name().is_old()) {
         assert!(check.run(&copy.worker.disk));
     }
     for _ in 0..8 {
         (0..10).for_each(|_| copy.apply(3, false));
-        copy.work();
+        copy.work_unchecked();
     }
     assert!(copy.ended_records() > 0);
-    copy.purge();
+    copy.blank();
+    copy.work_unchecked();
     assert_eq!((copy.ended_records(), copy.check()), (0, vec![]));
     assert_eq!(copy.ledger.store.stock(), Stock::Unchecked);
 }

@@ -1,0 +1,52 @@
+# Present before whole
+
+**The problem.** A box [read its whole disk before it voted](wholeness.md). With 100 million real records that took 55 s, so 600 million take over five minutes.
+A restarted box has no vote until a commit gives it one, so restarts that never overlapped closed the vault: three of five boxes, 15 s apart, on disks slowed to stand for large ones.
+A reopening, and a box back from a long absence, waited for the same reading.
+
+One state answered two questions: may this box vote, and may another disk be given up on its strength? Every key that was lost had come of a wrong yes to the second.
+
+## The design
+
+| state | evidence, by this incarnation's kernel | allows |
+|---|---|---|
+| *present* | Its ledger is not behind. Its segments leave no gap, and each one's summary, last page and filter open. No file is unreadable, no block is in doubt, and the disk had no mark of doubt when the ledger was loaded. | its own chip's seat, votes, calls, a reopening |
+| *whole* | It has read every page, as before. | all that gives a copy up, a new seat, a new chip's seat, and `/ready` |
+
+A vote promises only the new entry, which goes to the journal and the blocks. So a present box is like one whose disk has rotted since its last scrub, and that one always kept its vote. For the same reason it goes on voting if the reading finds damage.
+
+**Peers are told nothing of it.** A present box sends `Stock::Unchecked` and `Service::None`, as a box that was reading always did. So no leader, of this release or of 0.3.0, can count it toward a change of seats, a retirement or a dropped epoch, and no frame changed.
+Leaders add seats by the same `Join.fit` that they swap by. So the joiner decides: it calls itself fit on presence only if its chip already counts in all five logs.
+
+**The old route stays.** A box with a hole that nobody can fill is not present. It reads everything, and votes once it is level with its peers.
+
+**The check has its own thread, and can only confirm.** It reads one segment at a time, and marks it read if every page opens. Anything else goes to a survey on the log's own thread, which alone records damage. So a page that a purge was just writing raises no alarm, and no late result can undo a finding.
+While the box serves, the thread rests as long as it works, by the clock on the wall. It does not rest if the box does not serve, if a log stands still, or if replaced files have waited a minute for it.
+
+**Tidying is by file.** A file goes once this incarnation has read or written those that replace it. The newest cut is read first, since those segments are the ones whose predecessors may still be there.
+
+**One bad page** has its segment surveyed and mended at once. The log's other segments go back to the check, and the box is no copy until that is over. Its blocks are still reread at once.
+
+**One function names the state.** `vault/readiness.rs` turns twelve facts into one of fourteen ordered states, and the six predicates are thresholds on it. They did not form a chain before: a box could be ready while it refused requests, until it had applied an entry of its era. Now it is not ready then.
+
+## Options that were dropped
+
+| option | why not |
+|---|---|
+| Keep a mark of an earlier reading, or take a sample | Neither sees damage done while the box was stopped. The sample [lost keys](bugs/reload-skips-the-check.md). |
+| Make presence one more case of `has_caught_up` | That yields `Service::Votes`, on which a dead box's chip is retired. Unread disks would give up the last good copy. |
+| Seat a box at once, and let it abstain | A swap needs a commit, so only a minority would get seats. |
+| Carry findings across a reload | Presence makes it needless, and a carried finding can hide damage that was just found. |
+| Check on the log's own thread, a segment at a time | A flush waits behind each. On the slowed disks that is 16 s, by arithmetic. |
+| The same, a megabyte at a time | It gets one turn for each merge, and at peak the merges never stop. |
+| Pace it by CPU time, as merges are | That leaves a slow disk no time for calls. |
+| Young segments first | A segment that was just folded would wait behind all of them, and so would the erased records in the files that it replaced. |
+
+**A near miss.** The first draft renamed `has_been_whole` to mean "present or whole". The compiler then pointed at `stranded.rs`, which gives up journal entries by that flag. They are two flags now.
+
+**The alerts.** `MajorityAtRisk` waits a minute, in which spaced restarts can close a small fleet. `VotesRunningOut` counts seats and does not wait.
+
+## What is left
+
+- A present box that misses a reopening is [brought in by a further era](bugs/whole-latecomer-waits.md) only once it has read its disk, since no frame says that it is present. It reads without rests then.
+- A mark of doubt is for a whole log. So a box that dies while it fetches, or loads a second ledger meanwhile, reads all of that log before it votes.
