@@ -115,7 +115,14 @@ impl World {
 
     /// As if those pages had been bad at its start, and lay where opening a segment does not look.
     pub fn rot_unread(&mut self, index: usize) {
-        self.edit_disk(index, spoil_old_segments);
+        let vault = &mut self.process(index).engine.vault;
+        let unread = (0..LOGS).flat_map(|log| vault.with_files(log).2.checks());
+        let unread = BTreeSet::from_iter(unread.map(|it| it.name().to_string()));
+        self.edit_disk(index, |image| {
+            let mut files = Image::from_iter(image.extract_if(.., |it, _| unread.contains(it)));
+            spoil_old_segments(&mut files);
+            image.append(&mut files);
+        });
     }
 
     pub fn holds_every_record(&mut self, index: usize) -> bool {

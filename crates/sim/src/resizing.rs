@@ -620,7 +620,7 @@ mod tests {
     #[test]
     #[ignore = "slow"]
     fn no_seat_is_added_for_a_box_that_is_only_present() {
-        let mut world = calm_with(0, 3, |it| {
+        let mut world = calm_with(0, 5, |it| {
             plan(it);
             (it.block_facts, it.tuning) = (1, Default::default());
         });
@@ -628,28 +628,28 @@ mod tests {
         world.enroll_and_age().unwrap();
         let mut seats = Vec::from_iter(world.charter.seats.iter().copied().map(Some));
         let chip = (works.blank.push_mut(Hardware::new(&mut world.dice))).public_key();
-        let site = world.site_of_seat(3);
+        let site = world.site_of_seat(5);
         seats.push(Some(SeatHolder { site, chip }));
         let signed = world.sign_amendment(Provision::Seats(Target(seats)));
         world.process(0).engine.vault.amend(signed).unwrap();
-        let has_come = |it: &World| it.machines.len() == 4;
+        let has_come = |it: &World| it.machines.len() == 6;
         while !has_come(&world) {
             world.follow_for(works, millis(1)).unwrap();
         }
-        world.kill(3);
+        world.kill(5);
         let mut files = world.machines[0].hardware.image();
         files.retain(|name, _| name.starts_with("segment") || name.starts_with("block"));
-        world.machines[3].hardware.restore(files);
-        world.hold_checks([3], seconds(3600));
-        world.start(3).unwrap();
+        world.machines[5].hardware.restore(files);
+        world.hold_checks([5], seconds(3600));
+        world.start(5).unwrap();
         world.follow_for(works, seconds(20)).unwrap();
-        let status = world.status(3).unwrap();
+        let status = world.status(5).unwrap();
         assert_eq!(
             status.wholeness(),
             Some(hushvault_kernel::Wholeness::Unchecked)
         );
         assert_eq!(status.total(|log| log.missing_records), 0);
-        assert!(world.seated().len() == 3 && status.in_force.stepping.is_none());
+        assert!(world.seated().len() == 5 && status.in_force.stepping.is_none());
         world.release_checks();
         world.demand_arrival(works).unwrap();
     }

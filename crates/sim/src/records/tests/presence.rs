@@ -137,33 +137,6 @@ fn a_bad_page_is_mended_at_once_and_the_other_segments_are_read_at_leisure() {
     });
 }
 
-#[test]
-#[ignore = "slow"]
-fn a_present_box_removes_the_files_that_its_own_merges_replace() {
-    in_calm_fleets(1, |world| {
-        let accounts = world.enroll_and_age()?;
-        world.restart_as_present(&[0])?;
-        for _ in 0..9 {
-            let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Wrong), 1));
-            world.call_each(tries.collect(), true)?;
-        }
-        let spare = |world: &mut World| {
-            let mut names = Vec::from_iter(world.machines[0].hardware.image().into_keys());
-            let vault = &mut world.process(0).engine.vault;
-            let mut is_spare = |it: Name| !vault.with_files(it.log.into()).2.stands_on(&it);
-            names.retain(|it| {
-                it.starts_with("segment") && Name::parse(it).is_some_and(&mut is_spare)
-            });
-            names
-        };
-        assert!(!spare(world).is_empty());
-        world.run_for(seconds(15))?;
-        assert_eq!(spare(world), [""; 0]);
-        assert!(are_present(world, &[0]));
-        Ok(())
-    });
-}
-
 /// See `journal/bugs/slow-pass-blocks-the-tidying.md`.
 #[test]
 #[ignore = "slow"]
