@@ -36,7 +36,16 @@ fn a_missing_or_short_file_or_a_mark_of_doubt_leaves_a_store_absent() {
     for harm in harms {
         let mut copy = Copy::of_scale(5, 64);
         copy.serve(600);
-        let (name, _) = inner_page(&mut copy);
+        // Until then its blocks could make up for the segment.
+        for _ in 0..300 {
+            copy.apply(1, true);
+            copy.work();
+        }
+        let all = copy.files().segments(Partition::ALL);
+        let old = all.iter().map(|it| it.name()).filter(Name::is_old);
+        let name = old.max_by_key(|it| it.size).unwrap();
+        copy.restart();
+        assert!(copy.ledger.store.is_present() && name.size > 1);
         harm(&mut copy, name.to_string());
         copy.restart();
         assert!(!copy.ledger.store.is_present());
