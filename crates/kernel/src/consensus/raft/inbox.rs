@@ -1,6 +1,6 @@
 //! The batches that a leader has been sent. At each beat it makes an entry of them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,9 +15,9 @@ pub(super) struct Inbox {
     batches: VecDeque<Bytes>,
     bytes: usize,
     next_entry: Duration,
-    /// The boxes of this site that have a batch here.
-    arrived: BTreeSet<Seat>,
-    /// Those that had one in the last entry, and have sent none for this beat. One that missed the last does not count.
+    /// For each box of this site, a bit for each of the last beats that had no batch of it. The lowest is the next beat's.
+    missed: BTreeMap<Seat, u16>,
+    /// The regulars that have sent none for this beat. One that missed the last does not count.
     awaited: BTreeSet<Seat>,
 }
 
@@ -25,7 +25,7 @@ impl Inbox {
     /// A batch that does not fit is dropped, and its box sends it again.
     pub fn receive(&mut self, cx: &Context, from: Seat, batch: Bytes) {
         if cx.is_in_this_site(from) {
-            self.arrived.insert(from);
+            *self.missed.entry(from).or_default() &= !1;
             if cx.now + cx.tuning.batch / 2 >= self.next_entry {
                 self.awaited.remove(&from);
             }
@@ -55,7 +55,13 @@ impl Inbox {
             return;
         }
         self.next_entry = cx.host.next_beat(cx, Duration::ZERO);
-        self.awaited = std::mem::take(&mut self.arrived);
+        // Each site's round waits for this entry, so a wait for a box that only sometimes has a batch would delay all logs.
+        self.awaited.clear();
+        for (seat, missed) in &mut self.missed {
+            let is_regular = *missed & 1 == 0 && missed.count_ones() <= 1;
+            self.awaited.extend(is_regular.then_some(*seat));
+            *missed = *missed << 1 | 1;
+        }
         let has_room = |node: &Node| {
             node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED_BYTES && !node.is_choked()
         };
@@ -96,5 +102,20 @@ mod tests {
         inbox.receive(&cx, 0, Bytes::new());
         inbox.cut_entries(&cx, &mut node);
         assert_eq!(inbox.wake_at(&cx), None, "both batches have left");
+    }
+
+    #[test]
+    fn a_box_that_has_a_batch_at_every_other_beat_is_soon_not_waited_for() {
+        let (mut inbox, mut cx) = (Inbox::default(), context(3));
+        let mut node = Node::new(&cx, 0, 1, Default::default());
+        let waits = [true, false, true, false, true, false].map(|has_a_batch| {
+            if has_a_batch {
+                inbox.receive(&cx, 0, Bytes::new());
+            }
+            cx.situation.now = inbox.cuts_at(&cx);
+            inbox.cut_entries(&cx, &mut node);
+            !inbox.awaited.is_empty()
+        });
+        assert_eq!(waits, [true, false, true, false, false, false]);
     }
 }
