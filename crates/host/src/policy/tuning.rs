@@ -151,6 +151,8 @@ pub const REMEMBERED_LOANS: usize = 256;
 pub const SCRUB_PAGES_PER_TICK: u64 = 3;
 /// The rest between two passes, so that a small fleet does not scrub all the time.
 pub const SCRUB_PASS_TICKS: u32 = 500;
+/// Each seat begins so much later. Boxes have the same files, and after a start together would all read the largest at once.
+pub const SCRUB_STAGGER_TICKS: u32 = 11;
 
 // Admission.
 

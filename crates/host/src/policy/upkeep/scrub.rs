@@ -11,7 +11,9 @@ use super::Task;
 use crate::kernel::segments::{Name, PAGE, Partition};
 use crate::kernel::{Check, Files, Situation};
 use crate::policy::context::{Context, Duty};
-use crate::policy::tuning::{ASK_AGAIN_TICKS, SCRUB_PAGES_PER_TICK, SCRUB_PASS_TICKS};
+use crate::policy::tuning::{
+    ASK_AGAIN_TICKS, SCRUB_PAGES_PER_TICK, SCRUB_PASS_TICKS, SCRUB_STAGGER_TICKS,
+};
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -31,8 +33,9 @@ pub(super) struct Scrub {
 
 impl Scrub {
     pub fn new(cx: &Situation) -> Self {
+        let turn = u32::from(cx.me.seat()) * SCRUB_STAGGER_TICKS;
         Self {
-            next_step: cx.now + cx.ticks(SCRUB_PASS_TICKS),
+            next_step: cx.now + cx.ticks(SCRUB_PASS_TICKS + turn),
             ..Self::default()
         }
     }
