@@ -117,6 +117,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The storm on the world map](the-storm-on-the-world-map.md): finding the nearest living site, spreading calls while sites return, and what a flood really adds
 - [Sending each entry once to a site](relays.md)
 - [A common beat](a-common-beat.md), and half a site at a time
+- [What wakes 45 boxes](what-wakes-45-boxes.md): the frames, the roofline, a needless wait of 3 ms, and the slow start
 - [What applying a try costs](applying-a-try.md)
 - [Shorter pauses](short-pauses.md) when a leader or a site goes
 - [Wide links that lose packets](lossy-links.md)

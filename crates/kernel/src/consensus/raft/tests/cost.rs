@@ -123,7 +123,7 @@ fn cost_of_applying_a_try() {
         for entry in entries {
             let started = Instant::now();
             log.consensus.node.raw.propose(Vec::new(), entry).unwrap();
-            log.poll(cx, true, &mut Vec::new());
+            log.consensus.advance(cx, log.ledger.tip());
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
             log.poll(cx, true, &mut Vec::new());
