@@ -41,11 +41,11 @@ A released app has only the version. The old fleet lets its record leave until i
 - On TPMs a move takes two calls with the password, at least 25 minutes apart. It takes no write on a chip.
 - A move takes one more call to the old fleet, and both fleets must be in format 7.
 - Any reopening of the old fleet renames its records. A waiting copy is then replaced, at one deletion, and waits again.
-- A released app whose old fleet has restored stand-ins is worse off than before: the ordering by tickets, which is deleted, mended [its likeliest case](bugs/stale-copy-arrives.md#what-is-left).
+- Deleting the ordering by tickets left a released app worse off after restored stand-ins, so [it came back](bugs/stale-copy-arrives.md#what-is-left).
 - A parked head has up to ten more bytes.
 
 ## Checks
 
 [The model](../crates/check/tests/check/moving/rollbacks.rs) has 471,644 states, with two phones of either kind, one change and two reopenings of the old fleet, and any number of rollbacks of the new. It finds each of seven planted bugs. It leaves out guesses, locks, erasures and a change of key. With two changes it has 4,283,430, and passed too. The simulator runs one fleet, and makes no moves.
 
-It does not cover a notice of a lock, or a voucher for a bare name, that is kept from an abandoned history. Either still ends a copy. But the fleet has then already told someone that the key was destroyed.
+That model checked nothing while the old fleet had the record, and so missed [what that fleet had signed](bugs/vouchers-outlive-a-rollback.md). It now has locks, and checks that too, in 1,750,720 states.

@@ -7,7 +7,7 @@
 1. **A key is stored before it is sent, and is never removed.** So no order of kills and late arrivals can lose one.
 2. **A password is set only by an enrollment or a reset.** Neither is a guess. Only `restore` and `turnOff` try a password, and one typed password costs one guess at most.
 3. **A write is noted before it leaves.** While a new password is `unfinished`, none is tried. Any write that succeeds ends all earlier ones, since each names the version that it replaces.
-4. **A key is said to be in force, or a password right, only while the account has the version that showed it.**
+4. **A key is said to be in force, or a password right, only while the vault has the record that showed it.** The version [was not enough](bugs/backup-confirms-an-undone-record.md).
 
 [The stored state](../docs/protocol.md#12-what-a-backup-stores) is one item, so each step is one atomic write.
 
@@ -69,7 +69,7 @@ The kill test kills the Rust app and the Node app 212 times each. In TypeScript 
 
 ## Limits
 
-- A rollback uses versions again, so rule 4 can then be wrong.
+- A box of 0.3.0 gives only the version, so after a rollback rule 4 can be wrong there.
 - After a change of password on one device, every other must restore once, since nothing free shows that the key is the same.
 - A device that never restores does not move its record to a successor.
 - Two processes on one store can overwrite each other's step, outside a browser.

@@ -290,6 +290,44 @@ def a_backup_turns_on_in_a_fleet_that_has_a_predecessor(home):
 
 
 @case
+def a_move_that_stops_after_its_copy_is_finished_with_no_password(home):
+    home.person.old = home.old
+    kills.on_in_the_old_fleet(device := home.device(deadline_ms=SHORT_MS))
+    finishes = []
+    # It recovers, identifies, recovers and offers before it leaves.
+    device.on_step = lambda kind, _: kind == "finish" and (finishes.append(kind) or len(finishes) > 4)
+    device.expect(f"done {kills.KEY} 10", "restore", PASSWORD)
+    same(home.old.rust("status", home.person.name), "active 10")
+    device.start().on_step = lambda *_: False
+    wait_until(lambda: device.done("status") and home.person.vault("status") == "active 10", "the move ends")
+    device.start().expect(f"done {kills.KEY} 10", "status")
+    device.expect("done", "check_password", PASSWORD)
+
+
+@case
+def a_version_that_is_used_again_confirms_nothing(home):
+    """The store is given the version of another device's write, as a rollback would give that write the store's."""
+    (first, key), second = home.turned_on(), home.device()
+
+    def confirm(**fields):
+        (item,) = (it for it in first.store if "backup" in it)
+        state = json.loads(first.store[item])
+        state["confirmed"].update(fields)
+        first.store[item] = json.dumps(state)
+
+    same(home.person.vault("reset_password", key=key, new_password=NEW_PASSWORD), "changed")
+    confirm(version=2)
+    first.expect("restore changed_elsewhere", "check_password", PASSWORD)
+    confirm(record=None)
+    first.expect(f"done {key} 10", "status")
+    first.expect("set_password no_check", "check_password", PASSWORD)
+    second.done("turn_off", NEW_PASSWORD)
+    second.done("turn_on", PASSWORD)
+    confirm(version=4)
+    first.expect("restore changed_elsewhere", "status")
+
+
+@case
 def the_vectors_hold_and_every_single_typo_in_a_code_is_refused(home):
     device = home.device()
     for it in VECTORS["codes"]:
@@ -312,8 +350,10 @@ def the_stored_state_of_the_vectors_is_read(home):
     state = json.loads(json.dumps(it["value"]))
     state["confirmed"]["fleet"], key = person.fleet.file["fleet"], state["confirmed"]["key"]
     same(person.vault("enroll", password=it["password"], key=key), "enrolled 10")
-    device = home.device()
-    device.store[it["item"].replace(digest(it["name"]), digest(person.name))] = json.dumps(state)
+    device, item = home.device(), it["item"].replace(digest(it["name"]), digest(person.name))
+    device.done("restore", it["password"])
+    state["confirmed"]["record"] = json.loads(device.store[item])["confirmed"]["record"]
+    device.store[item] = json.dumps(state)
     device.expect("done " + " ".join(state["keys"]), "keys")
     device.expect("done", "check_password", it["password"])
     same(device.done("recovery_code"), next(code["code"] for code in VECTORS["codes"] if code["key"] == key))

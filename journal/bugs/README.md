@@ -111,8 +111,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md)
 - [A repeated typo heard the count of a fleet that the account had left](old-fleets-count.md)
 - [A rollback of the successor loses a key that had moved](successor-is-rolled-back.md) \*
-- [What the old fleet has signed outlives its rollback](vouchers-outlive-a-rollback.md) \*
-- [A move brought an abandoned copy into force](stale-copy-arrives.md) \*
+- [What the old fleet has signed outlives its rollback](vouchers-outlive-a-rollback.md)
+- [A `Backup` confirmed a record that a rollback had undone](backup-confirms-an-undone-record.md)
+- [A move brought an abandoned copy into force](stale-copy-arrives.md)
 - [A prepared app heard `no_account` for an account that had moved](prepared-app-hears-no-account.md)
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
 - [A write that the tenth guess had overtaken was acknowledged](early-answer-after-a-lock.md)

@@ -1,6 +1,6 @@
 # A move brought an abandoned copy into force
 
-Mended: a copy is now [named by its record](../moves-and-rollbacks.md). That replaced the ordering by tickets which this page describes. [One case](#what-is-left) is open.
+Mended: a copy is now [named by its record](../moves-and-rollbacks.md). The ordering by tickets, which this page describes, stays [for older apps](#what-is-left).
 
 **How it showed.** A move was cut off after its `park`. A later one said `active`, and its own password then gave no key. An independent tester showed that in two ways: the tool of 0.2.0 had parked under a wrong pepper, or the old fleet was rolled back and used the same version for another password.
 
@@ -26,6 +26,10 @@ One older test parked twice to show that a retry is free, with a new token each 
 
 ## What is left
 
-An app of 0.3.0 or before knows a record only by its version. On TPMs the old fleet refuses its `leave` once it has given up exactness. Restored stand-ins do not know that they were restored, and boxes of 0.3.0 have no such rule. There, such an app's move brings an abandoned copy of the same version into force, and the person needs the password that the rollback undid, or a phone that holds the key.
+An app of 0.3.0 or before knows a record only by its version. On TPMs the old fleet refuses its `leave` once it has given up exactness. Restored stand-ins do not know that they were restored, and boxes of 0.3.0 have no such rule. There the later ticket's copy replaces the earlier, as in 0.3.0.
 
-`an_older_apps_move_after_restored_stand_ins_undoes_no_later_change` is expected to fail.
+That rule was deleted when names came, since on TPMs each repeat of a move would have replaced its copy and begun the wait anew. Such an app's move then brought an abandoned copy into force. The rule is back, and a copy that replaces its like keeps the earlier one's date: an order can only bring that one back, and it fits the same voucher. Five of its name's bytes are random, so that no identity can name it beforehand.
+
+It cannot help a phone that recovered before the rollback and parks after it. That is the limit of restored stand-ins.
+
+`an_older_apps_move_after_restored_stand_ins_undoes_no_later_change` was expected to fail. It now waits 2 s between its parks, since tickets are dated in seconds.

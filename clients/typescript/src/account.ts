@@ -12,6 +12,7 @@ import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, 
 import { onAbort, type Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
+import { markOfKey } from "./protocol/marks.js";
 import { EMPTY, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { canNormalise, type Spelling } from "./protocol/spelling.js";
@@ -27,11 +28,15 @@ const ENDS_THE_SCREEN: Outcome["result"][] = ["key", "enrolled", "changed", "era
 
 /** The package exports none of these, so no app can call what they name. */
 export const ANCHOR_AT = Symbol("anchor at");
+export const GOT_ITS_KEY_AT = Symbol("got its key at");
+export const GO_ON_MOVING = Symbol("go on moving");
+export const MAY_HOLD = Symbol("may hold");
+export const PARKED = Symbol("parked");
 export const PRESENT = Symbol("present");
 export const SPELLING = Symbol("spelling");
 
-/** Names one record: every write takes an account to its next version. */
-export type Present = { fleet: string; version: number };
+/** Every write takes an account to its next version, but a rollback gives that out again. It gives no mark out again. */
+export type Present = { fleet: string; version: number; marks?: { key: string; record: string } };
 
 /** No call can be made with this name or these credentials. Nothing was sent. */
 export class BadAccount extends Error {
@@ -220,10 +225,35 @@ export class Account {
 
   /** For `Backup`: the account's version in the fleet that last answered for it. */
   async [PRESENT](options?: CallOptions): Promise<Present | Failure> {
-    const { tickets, credentials, owner } = this.#session;
-    const call = new Call(this.#platform, this.#settings, options?.signal);
-    const version = await during(call, () => tickets.present(credentials, call)).catch(toFailure);
-    return typeof version === "number" ? { fleet: bytesToHex(owner.fleet), version } : version;
+    const [session, call] = [this.#session, new Call(this.#platform, this.#settings, options?.signal)];
+    const present = await during(call, () => session.present(call)).catch(toFailure);
+    return "result" in present ? present : { fleet: bytesToHex(session.owner.fleet), ...present };
+  }
+
+  /** For `Backup`: whether the record that it has just looked at may hold this key. */
+  [MAY_HOLD]({ marks }: Present, key: Uint8Array): boolean {
+    return !marks || marks.key === markOfKey(key, this.#session.owner);
+  }
+
+  /** For `Backup`: whether its last key came from a record at that fleet and version. */
+  [GOT_ITS_KEY_AT]({ fleet, version }: Present): boolean {
+    return bytesToHex(this.#session.owner.fleet) === fleet && this.#session.versionOfTheKey === version;
+  }
+
+  /** For `Backup`: the name of the copy that its move has parked. */
+  get [PARKED](): Uint8Array | undefined {
+    return this.#moving?.parked;
+  }
+
+  /** For `Backup`: takes the next steps of the move that parked that copy of this key. It needs no password. */
+  async [GO_ON_MOVING](
+    key: Uint8Array,
+    version: number,
+    copy: Uint8Array,
+    options?: CallOptions,
+  ): Promise<void> {
+    if (this.#moving?.shouldMove)
+      await this.#moving.goOn(key, version, copy, options?.signal).catch(toFailure);
   }
 
   /** For `Backup`: every try goes with this anchor, so a typo that is typed again at one record is no second guess. */
@@ -244,7 +274,8 @@ export class Account {
   /**
    * Moves the record from the predecessor to the file's own fleet, with its count. A wrong password costs one guess.
    * Success is `active`. With nothing to move this is a status, and the password is not tried. If it is cut off, the
-   * key is safe: any later call, on any phone, finds it in the old fleet or finishes the move.
+   * key is safe: any later call, on any phone, finds it in the old fleet or finishes the move. On TPMs it first ends with
+   * `not_yet`, and must be made again after 25 minutes. For as long after that, every call ends with `moving`.
    */
   async moveToSuccessor(password: string, options?: CallOptions): Promise<Active | Wrong | Failure> {
     const moving = this.#moving;

@@ -19,6 +19,7 @@ import { sealFinish } from "./protocol/envelope.js";
 import type { Answer, Copy, Identity, Move, Whereabouts } from "./protocol/messages.js";
 import { destination, parkingId } from "./protocol/moving.js";
 import { Secrets, jobFor, resetSecret } from "./protocol/password.js";
+import { checkFor } from "./protocol/pepper.js";
 import { normalised } from "./protocol/spelling.js";
 import type { Session, Stake } from "./session.js";
 
@@ -61,6 +62,8 @@ export class Moving {
   #isLocated = false;
   /** The version of the record that it has parked, in the old fleet and in the new. The second may be too low. */
   copied?: [number, number];
+  /** The name of the copy that it has last parked. */
+  parked?: Uint8Array;
 
   /** `from` is the old fleet's id and root. */
   constructor(
@@ -201,14 +204,18 @@ export class Moving {
 
   async #carryANotice(signal: AbortSignal): Promise<void> {
     const old = await this.#step(this.old, { step: "ask" }, signal);
-    if (old.is !== "stayed") return;
-    const told = await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal);
+    const told =
+      old.is === "stayed"
+        ? await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal)
+        : undefined;
+    // There is no notice of a lock while an order could undo it.
+    const mayHaveACopy = old.is === "locked" || (told?.is === "vacant" && told.version > 0);
     // A copy that is known by its record's name gives way only to an identity.
-    const identity = told.is === "vacant" && told.version > 0 && (await this.#identify(NO_COPY, signal));
+    const identity = mayHaveACopy && (await this.#identify(NO_COPY, signal));
     if (identity) await this.#offer(identity, undefined, signal);
   }
 
-  /** Gives none if the name has left, or is locked. */
+  /** Gives none if the name has left, or is locked for good. */
   async #identify(copy: Uint8Array, signal?: AbortSignal): Promise<Identity | undefined> {
     const old = await this.#step(this.old, { step: "identify", copy }, signal);
     return old.is === "identified" ? old.identity : undefined;
@@ -288,11 +295,30 @@ export class Moving {
       if ("result" in again) throw new Stop(inDoubt(again) as Failure);
       is = again.is;
     }
+    if (is !== "parked" && is !== "early") return { is };
+    this.parked = identity.record;
     if (is === "early") throw new Stop(toFailure(new Stop("not_yet"), true));
-    if (is !== "parked") return { is };
     this.copied = [version, parkedAs];
-    const [to, secret] = [destination(next.owner.fleet, id), resetSecret(key, old.owner)];
-    return { step: "leave_as", identity, to, secret };
+    return this.#leaving(key, version, identity.record);
+  }
+
+  #leaving(key: Uint8Array, version: number, record: Uint8Array): Move {
+    const to = destination(this.next.owner.fleet, parkingId(key, this.next.owner, version));
+    return { step: "leave_as", version, record, to, secret: resetSecret(key, this.old.owner) };
+  }
+
+  /** Takes the next steps of the move that parked that copy of this key, as far as the fleets allow. */
+  async goOn(key: Uint8Array, version: number, record: Uint8Array, signal?: AbortSignal): Promise<void> {
+    this.#checkTheCredentialsOfAMove("stored_key");
+    const [{ next, from }, call] = [this, this.#call(signal, NEW_FLEETS_SAY_MS)];
+    const [id, pepperCheck] = [
+      parkingId(key, next.owner, version),
+      checkFor("folded", next.credentials.pepper),
+    ];
+    const inquiry: Move = { step: "inquire", from, record, id, pepperCheck };
+    if ((await during(call, () => this.#step(next, inquiry, call.signal))).is !== "parked") return;
+    const old = await this.#step(this.old, this.#leaving(key, version, record), signal);
+    if (old.is === "left") await this.#arrive(old.voucher, signal);
   }
 
   #stretch(password: string, signal?: AbortSignal): Promise<Secrets> {
@@ -363,6 +389,7 @@ export class Moving {
 
   #ask({ tickets, credentials }: Session, call: Call): Promise<Heard> {
     return tickets.open("whereabouts", credentials, call, this.from).then(heard, (stop: unknown) => {
+      if (hasMoved(toFailure(stop))) throw new Stop("moving");
       if (toFailure(stop).result !== "locked") throw stop;
       return { is: "locked" };
     });
@@ -405,6 +432,8 @@ function heard(answer: Answer): Heard {
   if (answer.kind === "whereabouts") return answer.whereabouts;
   if (answer.kind === "locked") return { is: "locked" };
   if (answer.kind === "denied") throw new Stop(denied(answer.denial));
+  // It has left, and an order could still undo that.
+  if (answer.kind === "invalid" && answer.objection === "moved") throw new Stop("moving");
   if (answer.kind === "invalid")
     throw answer.objection === "malformed" ? invalid(OUTDATED) : new Stop(objected(answer.objection));
   throw new Stop(answer.kind === "allowance_spent" ? answer.kind : "false_fleet");

@@ -54,6 +54,7 @@ export const OBSTACLES = {
     "the receipt could not be saved or read, so the request was not sent; give the account a place for receipts that it can write to",
   own_change:
     "a change from this device has taken effect, though perhaps not the last one; go on with the password that was set at the time given, or with the same as before if no time is given",
+  moving: "the account is moving to a new vault; the key is safe, so try again in half an hour",
 } as const;
 
 export type Obstacle = keyof typeof OBSTACLES;

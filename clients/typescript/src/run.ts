@@ -260,7 +260,7 @@ export class Run {
       case "key": {
         if (kind !== "recover" && kind !== "password") return undefined;
         const key = fromTrueFleet(() => sent.proved!.openParcel(answer.proof, answer.parcel));
-        session.memory.unrefunded = [];
+        [session.memory.unrefunded, session.versionOfTheKey] = [[], sent.last];
         // The app now sees which key is in force, and such a bookmark has no more to say.
         if (!this.request.withKey && keepsThePassword(session.receipts.bookmark))
           session.receipts.tell(sent.last);

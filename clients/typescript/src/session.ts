@@ -1,5 +1,6 @@
 // What lasts from one call of an account to the next, and the calls that carry no password.
 
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { Anchor, type Verdicts } from "./anchor.js";
 import { boundBy, hasOthers, names, trace, verdictOn, writesOf, type Bookmark } from "./bookmark.js";
 import type { Attempt } from "./attempt.js";
@@ -34,6 +35,8 @@ export class Session {
   /** A box of release 0.3.0 has met a try under it, so later ones go with no anchor. */
   ticketOfAnOldFleet?: object;
   passwordSetAt?: number;
+  /** Of the record that last gave a key. */
+  versionOfTheKey?: number;
   /** When the app made its call, the bookmark was of its latest write. */
   knewLatest = false;
   /**
@@ -121,6 +124,22 @@ export class Session {
     return "guessesLeft" in answer
       ? { result: "active", guessesLeft: answer.guessesLeft }
       : (answer as Failure);
+  }
+
+  /** The account's version, and the marks of its record. It has none with no record, or from a box of release 0.3.0. */
+  async present(call: Call): Promise<{ version: number; marks?: { key: string; record: string } }> {
+    const answer = await this.tickets.open("marks", this.credentials, call).catch((stop: unknown) => {
+      if (toFailure(stop).result !== "invalid") throw stop;
+    });
+    if (answer?.kind === "marked")
+      return {
+        version: answer.version,
+        marks: { key: bytesToHex(answer.key), record: bytesToHex(answer.record) },
+      };
+    return {
+      version:
+        answer?.kind === "unseen" ? answer.version : await this.tickets.present(this.credentials, call),
+    };
   }
 
   /** The attempt that an earlier call of this request has left in doubt. */

@@ -27,6 +27,7 @@ const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
   whereabouts: ["whereabouts"],
   move: ["ticket"],
   origin: ["whereabouts", "active"],
+  marks: ["marked", "unseen"],
 };
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;

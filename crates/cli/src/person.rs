@@ -226,6 +226,11 @@ pub fn move_to_successor(person: &Args) -> Result<ExitCode> {
             "The new fleet keeps a copy for 25 minutes before the key may leave the old one. Run this again then."
         );
     }
+    if ended.outcome.code() == "moving" {
+        eprintln!(
+            "The old fleet hands the key over after 25 minutes. Any call then ends the move."
+        );
+    }
     if let Outcome::Unknown {
         reason: Obstacle::AllowanceSpent,
     } = ended.outcome

@@ -111,6 +111,8 @@ pub enum Obstacle {
         "a change from this device has taken effect, though perhaps not the last one; go on with the password that was set at the time given, or with the same as before if no time is given"
     )]
     OwnChange,
+    #[error("the account is moving to a new vault; the key is safe, so try again in half an hour")]
+    Moving,
 }
 
 impl Obstacle {

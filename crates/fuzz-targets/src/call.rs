@@ -98,7 +98,7 @@ const OVERTAKEN: u8 = 4;
 const MOVERS: [u8; 2] = [5, ENROLLED + 1];
 
 /// Every step, with the predecessor's true signatures.
-fn moves(number: u8) -> [Finish; 8] {
+fn moves(number: u8) -> [Finish; 9] {
     let (account, from, id) = (phone::account(number), predecessor(), EnrollmentId([1; 16]));
     let to = Destination::new(&KEYS.fleet(), Some(&id));
     let sign = |digest: [u8; 32]| NumberedChip::new(OLD_ROOT).sign(&digest).0;
@@ -133,6 +133,12 @@ fn moves(number: u8) -> [Finish; 8] {
             copy: Some((id, phone::record(number))),
         },
         Move::Identify(identity.record),
+        Move::Inquire {
+            from,
+            record: identity.record,
+            id,
+            pepper_check: None,
+        },
         Move::LeaveAs {
             version,
             record: identity.record,
@@ -228,6 +234,7 @@ impl Target for Calls {
             Purpose::Whereabouts(predecessor()),
             Purpose::Move,
             Purpose::Origin,
+            Purpose::Marks,
         ]
         .map(|purpose| phone::open(1, purpose));
         let movers = (ENROLLED + 3..).zip(MOVERS);

@@ -123,6 +123,7 @@ pub enum Obstacle {
     MaybeChanged,
     NotSaved,
     OwnChange,
+    Moving,
 }
 
 #[uniffi::export]

@@ -17,6 +17,7 @@ pub mod exchange;
 pub mod fleet;
 pub mod format;
 mod kem;
+pub mod marks;
 pub mod moving;
 pub mod pace;
 pub mod pepper;

@@ -2,7 +2,8 @@
 //!
 //! 1. The phone *parks* a record in the new fleet, where nothing is compared with it. It hears `Parked` only once no
 //!    rollback can undo that, which on TPMs takes 25 minutes.
-//! 2. The account *leaves* the old fleet, which erases its record and from then on signs a [`Voucher`] for anyone with a token.
+//! 2. The account *leaves* the old fleet, which erases its record. Once no rollback can undo that either, it signs a
+//!    [`Voucher`] for anyone with a token. Until then it answers `Objection::Moved`.
 //! 3. On that voucher it *arrives*: the parked record comes into force, with the guesses that were left.
 //!
 //! The fleets never talk. Of a name that has not left, the phone carries an [`Identity`], which names the record and ends
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::fleet::RootKey;
+use crate::pepper::PepperCheck;
 use crate::reset::ResetSecret;
 use crate::wire::NewRecord;
 use crate::{AccountId, EnrollmentId, FleetId, Version, public_bytes};
@@ -93,6 +95,7 @@ impl Notice {
 /// A fleet's word that an account had not left, and which record it had, at a time when some copy existed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
+    /// The greatest there is, if the name is locked and an order could still undo that.
     pub version: Version,
     pub record: RecordName,
     /// The caller's choice. Nobody knows a copy's name beforehand, so an older identity cannot end a newer copy.
@@ -157,6 +160,13 @@ pub enum Move {
         to: Destination,
         secret: ResetSecret,
     },
+    /// Asks after the copy of an earlier `Offer`, and changes nothing. It takes the key, and no password.
+    Inquire {
+        from: Predecessor,
+        record: RecordName,
+        id: EnrollmentId,
+        pepper_check: Option<PepperCheck>,
+    },
 }
 
 /// Where an account stands in one fleet, as of a moment after the call was made. `Arrived` and `Stayed` can be locked.
@@ -165,7 +175,7 @@ pub enum Whereabouts {
     /// No record is in force. If one is parked for the predecessor that the call names, this is the version that it copies.
     Vacant(Version),
     Here(Version),
-    /// Only to a `Park` or an `Offer`: that very record is parked, and no rollback can undo that.
+    /// Only to a `Park`, an `Offer` or an `Inquire`: that very record is parked, and no rollback can undo that.
     Parked,
     /// This is for ever.
     Left(Voucher),
@@ -176,6 +186,6 @@ pub enum Whereabouts {
     Identified(Identity),
     /// Only to an `Offer`: a copy with this name is parked. Come again with an identity that names it.
     InTheWay(RecordName),
-    /// Only to an `Offer`: the record is parked, and a rollback could still undo that. Come again later.
+    /// Only to an `Offer` or an `Inquire`: the record is parked, and a rollback could still undo that. Come again later.
     Early,
 }

@@ -54,7 +54,8 @@ impl Scope {
     /// A ticket is given only if the scope allows some use of it.
     pub fn may_open(self, purpose: Purpose) -> bool {
         match purpose {
-            Purpose::Status | Purpose::Origin | Purpose::Whereabouts(_) | Purpose::Move => true,
+            Purpose::Status | Purpose::Origin | Purpose::Marks => true,
+            Purpose::Whereabouts(_) | Purpose::Move => true,
             Purpose::Write => self.has_any(ENROLL | DELETE),
             Purpose::Reset => self.has_any(RESET),
             Purpose::Exchange
@@ -89,6 +90,7 @@ impl Scope {
             Finish::Move(
                 _,
                 Move::Arrive { .. }
+                | Move::Inquire { .. }
                 | Move::Ask
                 | Move::Tell { .. }
                 | Move::Identify(_)

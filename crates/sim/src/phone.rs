@@ -480,6 +480,7 @@ impl World {
                 unreachable!("this phone keeps no memos")
             }
             Answer::Whereabouts(_) => unreachable!("this phone knows one fleet"),
+            Answer::Marked { .. } => unreachable!("this phone has no `Backup`"),
             Answer::NoAccount => self.conclude(index, Got::NoAccount, None, None),
         }
         Ok(())

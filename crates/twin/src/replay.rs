@@ -21,7 +21,7 @@ use crate::ledger::Ledger;
 use crate::ledger::command::{Attempt, Command, Enrollment, Milestone, Successor};
 use crate::ledger::lanes::LaneHead;
 use crate::ledger::oracle::Oracle;
-use crate::ledger::rulings::{NoRecord, Ruling};
+use crate::ledger::rulings::{KnownBy, NoRecord, Ruling};
 use crate::ledger::stamps::{Carried, Stamp};
 
 pub struct Replay {
@@ -364,7 +364,7 @@ fn apply(
                 // A rewrite's attempt may be sound, and its head too old.
                 Ruling::Void => {}
                 // Its password is counted already, and it is not charged.
-                Ruling::Retyped(None, _) => {}
+                Ruling::Retyped(KnownBy::Tag, _) => {}
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }

@@ -5,9 +5,10 @@
 // 1. A key is stored before it is sent, and is never removed.
 // 2. A password is set by an enrollment or a reset, which cost no guess. Only `restore` and `turnOff` try one.
 // 3. A write is noted before it leaves. Until a later one succeeds, no password that it may have replaced is tried.
-// 4. A key is said to be in force, or a password right, only while the account has the version that showed it.
+// 4. A key is said to be in force, or a password right, only while the vault has the record that showed it.
 
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { GO_ON_MOVING, MAY_HOLD } from "../account.js";
 import type { CallOptions } from "../options.js";
 import { hiding } from "../outcome.js";
 import type { Field } from "../typing.js";
@@ -17,7 +18,7 @@ import { setPassword } from "./passwords.js";
 import { Halt, keyOf, on, restored, setbackIn } from "./results.js";
 import type { Done, On, Restored, Setback } from "./results.js";
 import { codeFor, keyInCode, unwrap, wrap } from "./spare-key.js";
-import { keeping, type Confirmed } from "./state.js";
+import { hasMovedTo, keeping, mayBe, type Confirmed } from "./state.js";
 import { restore, turnOff } from "./tries.js";
 
 const DONE: Done = Object.freeze({ result: "done" });
@@ -146,14 +147,21 @@ export class Backup {
 
   async #inForce(options?: CallOptions): Promise<Confirmed & { guessesLeft: number }> {
     const visit = await this.#door.visit({}, options);
-    const { guessesLeft, fleet, version } = await this.#door.look(this.#door.account(visit).account, visit);
+    const { account } = this.#door.account(visit);
+    const { guessesLeft, ...now } = await this.#door.look(account, visit);
     const { unfinished, confirmed } = visit.state;
     if (guessesLeft === undefined) throw new Halt(confirmed ? "backup_gone" : "no_backup");
     if (unfinished === "password") throw new Halt("unfinished_password");
     if (!confirmed) throw new Halt("no_key");
     if (unfinished) throw new Halt("unfinished_turn_off");
-    if (confirmed.fleet !== fleet || confirmed.version !== version) throw new Halt("changed_elsewhere");
-    return { ...confirmed, guessesLeft };
+    const key = keyOf(confirmed.key);
+    if (!account[MAY_HOLD](now, key) || !(mayBe(confirmed, now) || hasMovedTo(confirmed, now)))
+      throw new Halt("changed_elsewhere");
+    // The key is safe in either fleet, and the next call goes on with a move that fails.
+    if (confirmed.copy)
+      await account[GO_ON_MOVING](key, confirmed.version, hexToBytes(confirmed.copy), visit);
+    // A rollback may have given that version to another password.
+    return { ...confirmed, check: now.marks && !confirmed.record ? null : confirmed.check, guessesLeft };
   }
 
   /** One call at a time, so that a double click is not two guesses. */

@@ -4,7 +4,7 @@
 // the write's key. A write that succeeds has also ended every earlier one, since each names the version that it replaces.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { PRESENT } from "../account.js";
+import { MAY_HOLD, PRESENT } from "../account.js";
 import { codeOf } from "../codes.js";
 import type { CallOptions } from "../options.js";
 import { canNormalise } from "../protocol/spelling.js";
@@ -13,7 +13,7 @@ import { checkOf } from "./check.js";
 import type { Door, Screen, Sight, Visit } from "./door.js";
 import type { Need } from "./options.js";
 import { Halt, keyOf, on, type On } from "./results.js";
-import { keeping, type Confirmed } from "./state.js";
+import { confirmedAt, keeping, type Confirmed } from "./state.js";
 
 export async function setPassword(
   door: Door,
@@ -47,7 +47,13 @@ export async function setPassword(
   // It went to the file's own fleet, even if the predecessor had answered for the name.
   const fleet = bytesToHex(door.edition().fleet.id);
   const version = fleet === before.fleet ? before.version + 1 : 1;
-  await finish(door, { key, fleet, version, check: await checkOf(door, password, "folded", visit) });
+  // Only a check needs the record's mark, since the key has one of its own.
+  const now = door.options.passwordCheck && (await account[PRESENT](visit));
+  const isOwn = now && "version" in now && now.version === version && account[MAY_HOLD](now, keyOf(key));
+  await finish(
+    door,
+    confirmedAt(key, isOwn ? now : { fleet, version }, await checkOf(door, password, "folded", visit)),
+  );
   return on(key, outcome.guessesLeft);
 }
 
@@ -64,9 +70,9 @@ async function reset(door: Door, password: string, first: Screen, visit: Visit, 
     // Of two resets that race, both hear `changed`. Only the one whose record is in force hears it again.
     const present = await screen.account[PRESENT](visit);
     if (!("result" in present) && (await screen.account.resume(screen.receipt, visit)).result === "changed") {
-      await finish(door, { key, ...present, check: await checkOf(door, password, "folded", visit) });
+      await finish(door, confirmedAt(key, present, await checkOf(door, password, "folded", visit)));
     } else {
-      await finish(door, { key, fleet: before.fleet, version: before.version + 1, check: null });
+      await finish(door, confirmedAt(key, { fleet: before.fleet, version: before.version + 1 }, null));
       // This device's earlier write may have come between. None can now, so one more shows the version.
       if (earlier) return setPassword(door, password, {}, false, visit);
     }

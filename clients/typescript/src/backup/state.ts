@@ -1,7 +1,9 @@
 // All that a `Backup` stores, as one item of JSON. Every library writes the same: see docs/protocol.md.
 
+import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Present } from "../account.js";
 import { isValidCost } from "../protocol/fleet.js";
+import { markOfCopy } from "../protocol/marks.js";
 import { hash } from "../store.js";
 import type { Check } from "./check.js";
 import type { SecureStore } from "./options.js";
@@ -13,8 +15,37 @@ export const GONE = 0;
 
 export type Write = "password" | "erasure";
 
-/** While the account is at this version in this fleet, its record holds this key. `check` is of that record's password. */
-export type Confirmed = Present & { key: string; check: Check | null };
+/** The record that this device has last seen to hold this key. */
+export type Confirmed = {
+  key: string;
+  fleet: string;
+  version: number;
+  record?: string | null;
+  /** Of that record's password. */
+  check: Check | null;
+  /** What this device has parked in the successor, with the same key and password. */
+  copy?: string | null;
+};
+
+export const confirmedAt = (
+  key: string,
+  { fleet, version, marks }: Present,
+  check: Check | null,
+): Confirmed => ({
+  key,
+  fleet,
+  version,
+  record: marks?.record ?? null,
+  check,
+  copy: null,
+});
+
+/** Whether nothing shows that to be another record. */
+export const mayBe = (it: Confirmed, { fleet, version, marks }: Present): boolean =>
+  it.fleet === fleet && it.version === version && (!it.record || !marks || it.record === marks.record);
+
+export const hasMovedTo = ({ copy }: Confirmed, { marks }: Present): boolean =>
+  !!copy && markOfCopy(hexToBytes(copy)) === marks?.record;
 
 export type State = {
   format: typeof FORMAT;
@@ -37,7 +68,7 @@ export const keeping = ({ keys }: State, key: string): Partial<State> => ({
 export const withNoRecord = ({ confirmed, unfinished }: State): Partial<State> =>
   unfinished === "erasure"
     ? { confirmed: null, unfinished: null }
-    : { confirmed: confirmed && { ...confirmed, version: GONE, check: null } };
+    : { confirmed: confirmed && { ...confirmed, version: GONE, check: null, copy: null } };
 
 /** One name's item in the store. */
 export class Item {
@@ -87,6 +118,8 @@ async function ofTheStore<T>(work: () => T | Promise<T>): Promise<T> {
 }
 
 const isHex = (it: unknown) => typeof it === "string" && /^[0-9a-f]{64}$/.test(it);
+const isNameOrNone = (it: unknown) =>
+  (it ?? null) === null || (typeof it === "string" && /^[0-9a-f]{32}$/.test(it));
 const isCount = (it: number) => Number.isSafeInteger(it) && it >= 0;
 
 function isSound({ format, generation, keys, confirmed: it, unfinished, anchor }: State): boolean {
@@ -99,6 +132,10 @@ function isSound({ format, generation, keys, confirmed: it, unfinished, anchor }
     keys.every(isHex) &&
     (anchor === null || isHex(anchor)) &&
     [null, "password", "erasure"].includes(unfinished) &&
-    (it === null || ([it.key, it.fleet].every(isHex) && isCount(it.version) && isCheck(it.check)))
+    (it === null ||
+      ([it.key, it.fleet].every(isHex) &&
+        isCount(it.version) &&
+        [it.record, it.copy].every(isNameOrNone) &&
+        isCheck(it.check)))
   );
 }

@@ -1,12 +1,12 @@
 // The two calls that try a password, and so can cost a guess.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { PRESENT, SPELLING, type Present } from "../account.js";
+import { GOT_ITS_KEY_AT, PARKED, PRESENT, SPELLING, type Present } from "../account.js";
 import type { CallOptions } from "../options.js";
 import { checkOf } from "./check.js";
 import type { Door, Sight, Visit } from "./door.js";
 import { Halt, instead, on, setbackIn, type On } from "./results.js";
-import { keeping, withNoRecord, type State } from "./state.js";
+import { confirmedAt, keeping, mayBe, withNoRecord, type State } from "./state.js";
 
 /** For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes. */
 const READY_FOR_MS = 120_000;
@@ -34,12 +34,17 @@ async function recoverAndMove(
 ): Promise<On> {
   const { account } = door.screen!;
   let result = await recover(door, password, sight, options);
-  // The key is safe in either fleet, and the next restore goes on with a move that fails.
+  // The key is safe in either fleet, and a later call goes on with a move that fails.
   const isInThePredecessor = sight.fleet !== bytesToHex(door.edition().fleet.id);
   if (isInThePredecessor && (await account.moveToSuccessor(password, options)).result === "active") {
     const present = await account[PRESENT](options);
     if (!("result" in present))
       result = await recover(door, password, present, options).catch(instead(result));
+  } else if (account[PARKED]) {
+    const copy = bytesToHex(account[PARKED]);
+    await door.item
+      .update(({ confirmed: it }) => (it && mayBe(it, sight) ? { confirmed: { ...it, copy } } : {}))
+      .catch(setbackIn);
   }
   door.screen = undefined;
   return result;
@@ -68,13 +73,8 @@ function mayTry({ unfinished }: State): void {
   if (unfinished === "password") throw new Halt("unfinished_password");
 }
 
-/** If the account is later found at the version that it had before, that is the record which gave the key. */
-async function recover(
-  door: Door,
-  password: string,
-  { fleet, version }: Present,
-  options?: CallOptions,
-): Promise<On> {
+/** If the key comes from the version that was seen before, then either that record gave it, or that is gone for good. */
+async function recover(door: Door, password: string, before: Present, options?: CallOptions): Promise<On> {
   const screen = door.screen!;
   const outcome = await screen.account.recover(password, options);
   if (outcome.result !== "wrong" || outcome.guessesLeft === 0) screen.ready = undefined;
@@ -83,6 +83,7 @@ async function recover(
     bytesToHex(outcome.key),
     await checkOf(door, password, screen.account[SPELLING], options),
   ];
-  await door.item.update((it) => ({ ...keeping(it, key), confirmed: { key, fleet, version, check } }));
+  const confirmed = confirmedAt(key, before, screen.account[GOT_ITS_KEY_AT](before) ? check : null);
+  await door.item.update((it) => ({ ...keeping(it, key), confirmed }));
   return on(key, outcome.guessesLeft);
 }

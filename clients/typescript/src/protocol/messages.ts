@@ -15,10 +15,11 @@ const PURPOSES = [
   "whereabouts",
   "move",
   "origin",
+  "marks",
 ] as const;
 // Only older apps send a memo or a try after one, and hear `retyped`.
 const FINISHES = ["try", "enroll", "reset", "delete", "move", "memo", "try_after", "anchored_try"] as const;
-const STEPS = ["park", "leave", "arrive", "ask", "tell", "identify", "offer", "leave_as"] as const;
+const STEPS = ["park", "leave", "arrive", "ask", "tell", "identify", "offer", "leave_as", "inquire"] as const;
 // prettier-ignore
 const WHEREABOUTS = [
   "vacant", "here", "parked", "left", "arrived", "stayed", "identified", "in_the_way", "early",
@@ -28,7 +29,7 @@ const AIMS = ["recover", "change", "erase", "recover_again"] as const;
 const ANSWERS = [
   "exchange", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked",
   "no_account", "again", "allowance_spent", "denied", "invalid", "unseen", "same_key", "whereabouts",
-  "retyped", "barred", "repeated",
+  "retyped", "barred", "repeated", "marked",
 ] as const;
 // prettier-ignore
 const DENIALS = [
@@ -78,7 +79,8 @@ export type Move =
   | { step: "tell"; from: Uint8Array; notice: Uint8Array }
   | { step: "identify"; copy: Uint8Array }
   | { step: "offer"; from: Uint8Array; identity: Identity; copy?: Copy }
-  | { step: "leave_as"; identity: Identity; to: Uint8Array; secret: Uint8Array };
+  | { step: "leave_as"; version: number; record: Uint8Array; to: Uint8Array; secret: Uint8Array }
+  | { step: "inquire"; from: Uint8Array; record: Uint8Array; id: Uint8Array; pepperCheck?: Uint8Array };
 
 /** The old fleet's name for its record. `rest` is a copy's name, and the signature. */
 export type Identity = { version: number; record: Uint8Array; rest: Uint8Array };
@@ -109,6 +111,7 @@ export type Answer =
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
   | { kind: "wrong" | "repeated" | "enrolled" | "active"; guessesLeft: number }
   | { kind: "vacant" | "unseen"; version: number }
+  | { kind: "marked"; version: number; key: Uint8Array; record: Uint8Array }
   | { kind: "whereabouts"; whereabouts: Whereabouts }
   | { kind: "denied"; denial: Denial }
   | { kind: "invalid"; objection: Objection }
@@ -158,7 +161,9 @@ function fieldsOfMove(move: Move): Uint8Array[] {
       return [from, varint(identity.version), identity.record, identity.rest, offered];
     }
     case "leave_as":
-      return [varint(move.identity.version), move.identity.record, move.to, move.secret];
+      return [varint(move.version), move.record, move.to, move.secret];
+    case "inquire":
+      return [move.from, move.record, move.id, move.pepperCheck ? join(1, move.pepperCheck) : join(0)];
   }
 }
 
@@ -210,6 +215,8 @@ function readAnswer(reader: Reader): Answer {
     case "vacant":
     case "unseen":
       return { kind, version: reader.varint() };
+    case "marked":
+      return { kind, version: reader.varint(), key: reader.bytes(16), record: reader.bytes(16) };
     case "whereabouts":
       return { kind, whereabouts: readWhereabouts(reader) };
     case "denied":

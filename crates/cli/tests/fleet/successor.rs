@@ -5,9 +5,12 @@ mod erasures;
 pub mod forgeries;
 mod rollbacks;
 
+use std::collections::HashMap;
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use hushvault_client::backup::{Backup, SecureStore};
 use hushvault_client::transport::System;
 use hushvault_client::{
     Account, BackupKey, Client, Credentials, FleetFile, Options, Outcome, Password,
@@ -27,6 +30,20 @@ pub struct Fleets {
     pub new: Rig,
 }
 
+#[derive(Clone, Default)]
+pub struct Keychain(Arc<Mutex<HashMap<String, String>>>);
+
+impl SecureStore for Keychain {
+    fn get(&self, item: &str) -> io::Result<Option<String>> {
+        Ok(self.0.lock().unwrap().get(item).cloned())
+    }
+
+    fn set(&self, item: &str, text: &str) -> io::Result<()> {
+        self.0.lock().unwrap().insert(item.into(), text.into());
+        Ok(())
+    }
+}
+
 impl Fleets {
     /// On stand-ins, where a move takes one call. `hostile/tpm/moves.rs` has those on TPMs.
     pub async fn start() -> Self {
@@ -44,12 +61,33 @@ impl Fleets {
         self.phone_with(person, PATIENCE, |_| ())
     }
 
+    pub fn backup(&self, person: usize, keychain: &Keychain) -> Backup {
+        let (client, credentials, options) = self.app(person, PATIENCE, |_| ());
+        let grant = move |_| std::future::ready(Ok(credentials.clone().into()));
+        let backup = client.backup(account(person).as_str(), keychain.clone(), grant);
+        backup.with_options(options).with_password_check()
+    }
+
     fn phone_with(
         &self,
         person: usize,
         deadline: Duration,
         edit: impl Fn(&mut FleetFile),
     ) -> Account {
+        let (client, credentials, options) = self.app(person, deadline, edit);
+        let mut phone = client
+            .account(account(person).as_str(), credentials, options)
+            .unwrap();
+        phone.on_receipt(|_| ());
+        phone
+    }
+
+    fn app(
+        &self,
+        person: usize,
+        deadline: Duration,
+        edit: impl Fn(&mut FleetFile),
+    ) -> (Client, Credentials, Options) {
         let mut files = [&self.old, &self.new].map(|it| it.folder().fleet_file().unwrap());
         files.iter_mut().for_each(edit);
         let [old, mut file] = files;
@@ -70,11 +108,7 @@ impl Fleets {
             ..Options::default()
         };
         let client = Client::allowing_test_fleets(file, System).unwrap();
-        let mut phone = client
-            .account(account(person).as_str(), credentials, options)
-            .unwrap();
-        phone.on_receipt(|_| ());
-        phone
+        (client, credentials, options)
     }
 
     /// The phone dies as it sends the call after so many. Says whether it had finished by then.
@@ -132,7 +166,7 @@ pub fn typed(person: usize) -> Password {
     Password::new(&password(person))
 }
 
-fn key_of(person: usize) -> BackupKey {
+pub fn key_of(person: usize) -> BackupKey {
     BackupKey::new(hex::FromHex::from_hex(key(person)).unwrap())
 }
 

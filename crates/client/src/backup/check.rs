@@ -7,7 +7,7 @@ use zeroize::Zeroizing;
 use crate::argon2id::{self, Memory, Pace};
 use crate::{Password, Spelling, Stretching};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Check {
     #[serde(with = "hushvault_protocol::bytes")]
     salt: [u8; 32],

@@ -5,11 +5,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_protocol::{FleetId, Version};
 use tokio::time::Instant;
 
 use super::setback::{Cause, Setback};
 use super::state::{Anchor, GONE, Item, State, Write};
+use crate::driver::Present;
 use crate::generation::unchecked_name;
 use crate::{Account, AccountId, Client, Credentials, Obstacle, Options, Outcome};
 
@@ -69,8 +69,7 @@ pub(super) struct Visit {
 pub(super) struct Sight {
     /// `None` if it has no record.
     pub guesses_left: Option<u8>,
-    pub fleet: FleetId,
-    pub version: Version,
+    pub present: Present,
 }
 
 impl Door {
@@ -135,11 +134,10 @@ impl Door {
             Outcome::NoAccount => None,
             other => return Err(other.into()),
         };
-        let (fleet, version) = account.present().await?;
+        let present = account.present().await?;
         Ok(Sight {
             guesses_left,
-            fleet,
-            version,
+            present,
         })
     }
 

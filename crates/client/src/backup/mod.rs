@@ -5,7 +5,7 @@
 //! 1. A key is stored before it is sent, and is never removed.
 //! 2. A password is set by an enrollment or a reset, which cost no guess. Only `restore` and `turn_off` try one.
 //! 3. A write is noted before it leaves. Until a later one succeeds, no password that it may have replaced is tried.
-//! 4. A key is said to be in force, or a password right, only while the account has the version that showed it.
+//! 4. A key is said to be in force, or a password right, only while the vault has the record that showed it.
 
 mod check;
 mod door;
@@ -150,16 +150,23 @@ impl Backup {
             Some(_) => Cause::BackupGone,
             None => Cause::NoBackup,
         })?;
-        let cause = match (visit.state.unfinished, visit.state.confirmed) {
-            (Some(Write::Password), _) => Cause::UnfinishedPassword,
-            (_, None) => Cause::NoKey,
-            (Some(Write::Erasure), _) => Cause::UnfinishedTurnOff,
-            (None, Some(it)) if (it.fleet, it.version) == (sight.fleet, sight.version) => {
-                return Ok((it, guesses_left));
-            }
-            (None, Some(_)) => Cause::ChangedElsewhere,
-        };
-        Err(cause.into())
+        let mut known = match (visit.state.unfinished, visit.state.confirmed) {
+            (Some(Write::Password), _) => Err(Cause::UnfinishedPassword),
+            (_, None) => Err(Cause::NoKey),
+            (Some(Write::Erasure), _) => Err(Cause::UnfinishedTurnOff),
+            (None, Some(it)) => Ok(it),
+        }?;
+        let now = sight.present;
+        if !account.may_hold(now, &known.key) || !known.may_be(now) && !known.has_moved_to(now) {
+            return Err(Cause::ChangedElsewhere.into());
+        }
+        if let Some(copy) = known.copy.filter(|_| account.should_move()) {
+            // The key is safe in either fleet, and the next call goes on with a move that fails.
+            (account.go_on_moving(&known.key, known.version, copy).await).ok();
+        }
+        // A rollback may have given that version to another password.
+        (known.check).take_if(|_| now.marks.is_some() && known.record.is_none());
+        Ok((known, guesses_left))
     }
 
     async fn check_of(&mut self, password: &Password, spelling: Spelling) -> Option<Check> {

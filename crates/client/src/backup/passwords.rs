@@ -5,10 +5,13 @@
 
 use std::sync::mpsc;
 
+use hushvault_protocol::FleetId;
+
 use super::door::{Sight, Visit};
 use super::setback::Cause;
 use super::state::{Confirmed, Write};
 use super::{Backup, Need, On, Setback};
+use crate::driver::Present;
 use crate::{Account, BackupKey, Outcome, Password, Spelling};
 
 impl Backup {
@@ -62,17 +65,16 @@ impl Backup {
         };
         // It went to the file's own fleet, even if the predecessor had answered for the name.
         let fleet = self.door.client.fleet().fleet;
-        let confirmed = Confirmed {
-            key,
-            fleet,
-            version: if fleet == before.fleet {
-                before.version + 1
-            } else {
-                1
-            },
-            check: self.check_of(password, Spelling::Folded).await,
-        };
-        self.finish_a_password(confirmed, guesses_left)
+        let mut made = next_in(fleet, before.present);
+        // Only a check needs the record's mark, since the key has one of its own.
+        if self.checks_passwords
+            && let Ok(now) = account.present().await
+            && now.version == made.version
+        {
+            made.marks = now.marks.filter(|_| account.may_hold(now, &key));
+        }
+        let check = self.check_of(password, Spelling::Folded).await;
+        self.finish_a_password(Confirmed::new(key, made, check), guesses_left)
     }
 
     /// A reset with another key costs nothing, so it tries each that this device has held.
@@ -102,22 +104,14 @@ impl Backup {
             let present = account.present().await.ok();
             let stays =
                 present.is_some() && matches!(account.resume(&receipt).await, Outcome::Changed);
-            let (fleet, version) =
-                (present.filter(|_| stays)).unwrap_or((before.fleet, before.version + 1));
+            let next = next_in(before.present.fleet, before.present);
+            let made = present.filter(|_| stays).unwrap_or(next);
             let check = match stays {
                 true => self.check_of(password, Spelling::Folded).await,
                 false => None,
             };
-            let key = key.clone();
-            let on = self.finish_a_password(
-                Confirmed {
-                    key,
-                    fleet,
-                    version,
-                    check,
-                },
-                guesses_left,
-            )?;
+            let on =
+                self.finish_a_password(Confirmed::new(key.clone(), made, check), guesses_left)?;
             return match earlier {
                 // This device's earlier write may have come between. None can now, so one more shows the version.
                 Some(_) if !stays => {
@@ -148,5 +142,18 @@ impl Backup {
             it.unfinished = None;
         })?;
         Ok(On { key, guesses_left })
+    }
+}
+
+/// Where a write to this fleet has put the account, if no other came between.
+fn next_in(fleet: FleetId, before: Present) -> Present {
+    let version = match fleet == before.fleet {
+        true => before.version + 1,
+        false => 1,
+    };
+    Present {
+        fleet,
+        version,
+        marks: None,
     }
 }

@@ -3,7 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use hushvault_protocol::{FleetId, Version};
+use hushvault_protocol::marks::Mark;
+use hushvault_protocol::moving::RecordName;
+use hushvault_protocol::{EnrollmentId, FleetId, Version};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
@@ -12,6 +14,7 @@ use zeroize::Zeroizing;
 use super::check::Check;
 use super::setback::{Cause, Setback};
 use crate::BackupKey;
+use crate::driver::Present;
 
 const FORMAT: u32 = 1;
 /// No record has this version. It marks one that went although this device did not turn it off.
@@ -43,14 +46,43 @@ pub(super) struct State {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Anchor(#[serde(with = "hushvault_protocol::bytes")] pub [u8; 32]);
 
-/// While the account is at this version in this fleet, its record holds this key.
-#[derive(Serialize, Deserialize)]
+/// The record that this device has last seen to hold this key.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Confirmed {
     pub key: BackupKey,
     pub fleet: FleetId,
     pub version: Version,
+    pub record: Option<Mark>,
     /// Of that record's password.
     pub check: Option<Check>,
+    /// What this device has parked in the successor, with the same key and password.
+    pub copy: Option<RecordName>,
+}
+
+impl Confirmed {
+    pub fn new(key: BackupKey, at: Present, check: Option<Check>) -> Self {
+        Self {
+            key,
+            fleet: at.fleet,
+            version: at.version,
+            record: at.marks.map(|it| it.record),
+            check,
+            copy: None,
+        }
+    }
+
+    /// Whether nothing shows that to be another record.
+    pub fn may_be(&self, it: Present) -> bool {
+        (self.fleet, self.version) == (it.fleet, it.version)
+            && (self.record.zip(it.marks)).is_none_or(|(own, marks)| own == marks.record)
+    }
+
+    /// A copy's name is its enrollment's id.
+    pub fn has_moved_to(&self, it: Present) -> bool {
+        (self.copy.zip(it.marks)).is_some_and(|(name, marks)| {
+            Mark::of_record(&EnrollmentId(name.0), &[]) == marks.record
+        })
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -72,7 +104,7 @@ impl State {
             (self.confirmed, self.unfinished) = (None, None);
         }
         if let Some(it) = &mut self.confirmed {
-            (it.version, it.check) = (GONE, None);
+            (it.version, it.check, it.copy) = (GONE, None, None);
         }
     }
 

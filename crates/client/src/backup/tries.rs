@@ -8,6 +8,7 @@ use super::door::{Sight, Visit};
 use super::setback::Cause;
 use super::state::{Confirmed, State, Write};
 use super::{Backup, Need, On, Setback};
+use crate::driver::Present;
 use crate::{Account, AccountId, Outcome, Password, Typing};
 
 /// For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes.
@@ -50,21 +51,24 @@ impl Backup {
         self.recover_and_move(&password, sight).await
     }
 
-    async fn recover_and_move(
-        &mut self,
-        password: &Password,
-        mut sight: Sight,
-    ) -> Result<On, Setback> {
-        let mut on = self.recover(password, sight).await?;
-        // The key is safe in either fleet, and the next restore goes on with a move that fails.
-        let is_in_the_predecessor = sight.fleet != self.door.client.fleet().fleet;
-        let account = &mut self.screen().account;
-        if is_in_the_predecessor
-            && let Outcome::Active { .. } = account.move_to_successor(password.clone()).await
-            && let Ok(present) = account.present().await
-        {
-            (sight.fleet, sight.version) = present;
-            on = self.recover(password, sight).await.unwrap_or(on);
+    async fn recover_and_move(&mut self, password: &Password, sight: Sight) -> Result<On, Setback> {
+        let mut on = self.recover(password, sight.present).await?;
+        // The key is safe in either fleet, and a later call goes on with a move that fails.
+        if sight.present.fleet != self.door.client.fleet().fleet {
+            let account = &mut self.screen().account;
+            let moved = account.move_to_successor(password.clone()).await;
+            if let Outcome::Active { .. } = moved
+                && let Ok(present) = account.present().await
+            {
+                on = self.recover(password, present).await.unwrap_or(on);
+            } else if let copy @ Some(_) = account.parked() {
+                let note = |it: &mut Confirmed| it.copy = copy.filter(|_| it.may_be(sight.present));
+                (self
+                    .door
+                    .item
+                    .update(|it| it.confirmed.iter_mut().for_each(note)))
+                .ok();
+            }
         }
         self.screen = None;
         Ok(on)
@@ -112,8 +116,8 @@ impl Backup {
         Ok(sight)
     }
 
-    /// If the account is later found at the version that it had before, that is the record which gave the key.
-    async fn recover(&mut self, password: &Password, before: Sight) -> Result<On, Setback> {
+    /// If the key comes from the version that was seen before, then either that record gave it, or that is gone for good.
+    async fn recover(&mut self, password: &Password, before: Present) -> Result<On, Setback> {
         let Screen { account, ready, .. } = self.screen();
         let was_ready = ready.take();
         let (key, guesses_left) = match account.recover(password.clone()).await {
@@ -131,13 +135,9 @@ impl Backup {
                 return Err(other.into());
             }
         };
-        let spelling = account.spelling();
-        let confirmed = Confirmed {
-            key: key.clone(),
-            fleet: before.fleet,
-            version: before.version,
-            check: self.check_of(password, spelling).await,
-        };
+        let (spelling, is_that_record) = (account.spelling(), account.got_its_key_at(before));
+        let check = self.check_of(password, spelling).await;
+        let confirmed = Confirmed::new(key.clone(), before, check.filter(|_| is_that_record));
         self.door.item.update(|it| it.confirm(confirmed))?;
         Ok(On { key, guesses_left })
     }

@@ -16,6 +16,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::doubts::Steps;
+pub(crate) use self::present::Present;
 use super::anchor::AnchorFile;
 use super::receipts::Receipts;
 use super::typing::{Stretcher, Typing};

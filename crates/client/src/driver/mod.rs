@@ -27,6 +27,7 @@ use transport::{System, Transport};
 use wires::Wires;
 
 pub use account::Account;
+pub(crate) use account::Present;
 pub use typing::Typing;
 pub use watch::Watch;
 

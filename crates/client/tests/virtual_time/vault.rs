@@ -237,6 +237,7 @@ impl Vault {
             ))
         };
         match (purpose, &self.record) {
+            (Purpose::Marks, _) => Answer::Invalid(Objection::Malformed),
             (Purpose::Origin, _) => match self.has_arrived {
                 Some(true) => Answer::Whereabouts(hushvault_protocol::moving::Whereabouts::Arrived),
                 Some(false) => Answer::Active { guesses_left: 10 },

@@ -12,7 +12,7 @@ use super::Line;
 use super::finish::seal;
 use super::ticket::Ticket;
 use crate::base::{PublicKey, Signature};
-use crate::calls::requests::{Asked, Moving, Operation};
+use crate::calls::requests::{Asked, Mover, Moving, Operation};
 use crate::governance::keys::Keys;
 use crate::ledger::moves::{Parking, Step};
 use crate::ledger::record::NO_VERSION;
@@ -50,8 +50,9 @@ pub(super) fn check(
             record,
         } => {
             let voucher = (keys.lineage(account, &from), here(Some(id)));
-            let unforeseen = EnrollmentId(*line.random("copy's name", &()));
-            let record = seal(keys, account, NO_VERSION, unforeseen, record)?;
+            let unforeseen = *line.random("copy's name", &());
+            let mover = Mover::id(unforeseen, ticket.grant().expiry, ticket.token);
+            let record = seal(keys, account, NO_VERSION, mover, record)?;
             Asked::Step(Step::Park(Parking { voucher, version }, record))
         }
         Move::Leave {
@@ -106,6 +107,15 @@ pub(super) fn check(
                 Ok((Parking { voucher, version }, record))
             };
             Asked::Offer(identity.into(), copy.map(park).transpose()?)
+        }
+        Move::Inquire {
+            from,
+            record,
+            id,
+            pepper_check,
+        } => {
+            moving.from = Some(keys.lineage(account, &from));
+            Asked::Inquiry(record, here(Some(&id)), pepper_check)
         }
         Move::Tell { from, notice } => {
             let digest = Notice::digest(&from.fleet, name, notice.version);

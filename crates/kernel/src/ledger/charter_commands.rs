@@ -114,6 +114,14 @@ impl Ledger {
         })
     }
 
+    /// Whether an order has given up exactness since a successor was named.
+    pub(crate) fn may_have_undone_a_leaving(&self) -> bool {
+        let commands = self.charter_commands.iter().map(|(_, command)| command);
+        let names = |it: &CharterCommand| matches!(it, CharterCommand::Amend(it) if matches!(it.order.change, Provision::Successor { .. }));
+        (commands.skip_while(|it| !names(it)))
+            .any(|it| matches!(it, CharterCommand::ReopenedInexactly(_)))
+    }
+
     /// The newest first.
     fn provisions(&self) -> impl Iterator<Item = &Provision> {
         let newest_first = self.charter_commands.iter().rev();

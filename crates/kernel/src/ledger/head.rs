@@ -26,8 +26,10 @@ pub(crate) struct Head {
     pub(super) past: Option<Past>,
     pub transit: Option<Transit>,
     /// It has been locked for some minutes, and all else of it is forgotten.
-    pub(super) is_closed: bool,
+    pub is_closed: bool,
     pub(super) untold: Untold,
+    /// An entry since which it has not changed. Only a name that has left or is locked is dated, and only on TPMs.
+    pub dated: Option<u64>,
     // The rest is not stored.
     /// Where the home log stands.
     pub(super) now: Stamp,
@@ -72,6 +74,7 @@ pub(super) enum Fact {
     Unparked,
     /// Follows the `Wrong` of a try that has a tag.
     Tagged(Tag),
+    Dated,
 }
 
 impl Head {
@@ -85,6 +88,7 @@ impl Head {
             transit: None,
             is_closed: false,
             untold: Untold::default(),
+            dated: None,
             now,
             older_write: None,
             learnt: TinyVec::new(),
@@ -93,6 +97,7 @@ impl Head {
 
     pub(super) fn learn(&mut self, fact: Fact) {
         self.learnt.push(fact);
+        self.dated = (fact == Fact::Dated).then_some(self.now.index);
         let had_record = self.record.is_some();
         match fact {
             Fact::Enrolled => self.record = Some(self.past.as_mut().map_or(1, Past::next_version)),
@@ -124,7 +129,7 @@ impl Head {
                 (self.transit, self.is_closed) = (None, true);
             }
             Fact::Emptied if self.is_parked() => self.learn(Fact::Unparked),
-            Fact::Emptied | Fact::Reserved => {}
+            Fact::Emptied | Fact::Reserved | Fact::Dated => {}
             Fact::Moved(transit) => self.transit = Some(transit),
             // It takes a version, as an erasure does, so no two records share one.
             Fact::Evicted => (_, self.record) = (self.past().next_version(), None),

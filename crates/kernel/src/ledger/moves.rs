@@ -3,6 +3,9 @@
 //! Leaving is an erasure after which the name never enrolls again. So once it is settled, every guess is on the count and
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
+//! On TPMs an order can undo 25 minutes, and revokes no signature. So a name that has left or is locked is first *dated*,
+//! and nothing is signed of it until no order can undo that entry.
+//!
 //! A parked record may be the only copy of a key. So it gives way only to its own predecessor's word that no voucher will
 //! come for it, to another record of the same key, or to a token that may delete. Each draws on the budget for deletions.
 //!
@@ -17,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::budgets::Budgets;
 use super::head::{Fact, Head};
-use super::record::{Record, Sealed};
+use super::record::{NO_VERSION, Record, Sealed};
 use super::rulings::NoRecord;
 use super::tallies::Tallied;
 use super::{Committed, Ledger};
@@ -85,12 +88,14 @@ pub(crate) enum Step {
         from: Lineage,
         below: Option<Version>,
     },
-    /// Only release 0.3.0 proposes it. It replaces the copy for the same voucher, if the name is still at this version.
+    /// It replaces the copy for the same voucher, if the name is still at this version.
     ParkAgain(Parking, Box<Sealed>, Version),
     /// From format 7 on. Its proposer has checked an identity. It replaces the copy that is parked at this version, if any.
     ParkNamed(Parking, Box<Sealed>, Option<Version>),
     /// Likewise, and nothing takes that copy's place.
     DiscardAt(Version),
+    /// From format 7 on.
+    Date,
 }
 
 impl Step {
@@ -155,7 +160,8 @@ impl Head {
                 record: Some(_), ..
             }
             | Step::Discard { .. }
-            | Step::DiscardAt(_) => return false,
+            | Step::DiscardAt(_)
+            | Step::Date => return false,
             Step::Arrive { from, .. } => Some(from),
             Step::Leave { .. } => None,
         };
@@ -169,6 +175,11 @@ impl Head {
     /// Leaving takes a version only if it erases a record.
     pub fn has_left_with_no_record(&self) -> bool {
         self.has_left() && !self.has_done(no_try(GUESSES))
+    }
+
+    /// Whether it has never had a record, a copy or a wrong guess.
+    pub fn is_unused(&self) -> bool {
+        (self.record, self.vacant_version(), self.guesses_left()) == (None, NO_VERSION, GUESSES)
     }
 
     pub fn has_inherited_a_lock(&self) -> bool {
@@ -197,6 +208,10 @@ impl Head {
     pub fn is_due(&self, step: &Step, may_evict: bool) -> bool {
         let is_vacant = self.in_force() == Err(NoRecord::NoAccount);
         match (step, self.transit) {
+            (Step::Date, _) => {
+                let has_ended = self.in_force() == Err(NoRecord::Locked) && !self.is_closed;
+                self.dated.is_none() && (has_ended || is_vacant && self.has_left())
+            }
             (_, Some(Transit::Left(_))) => false,
             (
                 Step::Arrive {
@@ -232,7 +247,8 @@ impl Head {
                 new.voucher != old.voucher && new.version >= old.version
             }
             (Step::ParkAgain(new, _, over), transit) => {
-                transit == Some(Transit::Parked(*new)) && self.vacant_version() == *over
+                matches!(transit, Some(Transit::Parked(it) | Transit::ParkedAt(it, _)) if it == *new)
+                    && self.vacant_version() == *over
             }
             (Step::ParkNamed(..), _) => is_vacant && !self.is_parked(),
             (Step::Park(..) | Step::Arrive { .. }, _) => is_vacant,
@@ -248,7 +264,8 @@ impl Head {
             }
             | Step::Arrive {
                 record: Some(_), ..
-            } => true,
+            }
+            | Step::Date => true,
             Step::Arrive {
                 guesses_left: ..GUESSES,
                 ..
@@ -264,7 +281,13 @@ impl Head {
         let transit = match it.step {
             Step::Park(..) | Step::ParkAgain(..) | Step::ParkNamed(..) if !opens => return,
             Step::Discard { .. } | Step::DiscardAt(_) => return self.learn(Fact::Evicted),
-            Step::Park(parking, _) | Step::ParkAgain(parking, ..) => {
+            Step::Date => return self.learn(Fact::Dated),
+            // It keeps its index, or a move that is repeated would never end. An order can only bring its like back.
+            Step::ParkAgain(parking, ..) => {
+                self.occupy(Fact::Enrolled);
+                self.transit.unwrap_or(Transit::Parked(parking))
+            }
+            Step::Park(parking, _) => {
                 self.occupy(Fact::Enrolled);
                 now.map_or(Transit::Parked(parking), |now| {
                     Transit::ParkedAt(parking, now)

@@ -25,7 +25,7 @@ pub use self::attempt::{Attempt, Matched};
 use super::budgets::Budgets;
 use super::head::{Fact, Head};
 use super::lanes::{LaneHead, LaneView};
-use super::rulings::Ruling;
+use super::rulings::{KnownBy, Ruling};
 use super::tallies::{Guess, Tag, Tallied, WrongTry};
 use crate::base::LOGS;
 use crate::governance::budget::Budget;
@@ -74,18 +74,18 @@ impl LaneHead {
         // Any other password now costs a guess, so this tests none for free. A try that is counted is not compared again.
         let repeated = attempt.repeats(keys);
         if let Some(earlier) = repeated.filter(|it| it.is_counted) {
-            return Ruling::Retyped(Some(earlier.place), earlier.id);
+            return Ruling::Retyped(KnownBy::Memo(earlier.place), earlier.id);
         }
         if let Some(matched) = attempt.compare(keys) {
             return Ruling::Right(matched);
         }
         if let Some(earlier) = repeated {
             self.hold(earlier.id.into());
-            return Ruling::Retyped(Some(earlier.place), earlier.id);
+            return Ruling::Retyped(KnownBy::Memo(earlier.place), earlier.id);
         }
         let (guess, counted) = attempt.guess(keys);
         if let Some(id) = counted {
-            return Ruling::Retyped(None, id);
+            return Ruling::Retyped(KnownBy::Tag, id);
         }
         self.hold(guess);
         Ruling::Held

@@ -10,9 +10,8 @@ pub(crate) enum Ruling {
     Right(Matched),
     /// The try is wrong, and its lane holds it.
     Held,
-    /// It is wrong, and only repeats the try with this id, which is counted or now held. That one had its tag, or else
-    /// is the forerunner with this place.
-    Retyped(Option<u8>, TryId),
+    /// It is wrong, and only repeats the try with this id, which is counted or now held.
+    Retyped(KnownBy, TryId),
     /// Nothing was compared: the attempt has no pardon for the try that the lane holds, the record is outdated,
     /// or the lane is crowded or has spent its allowance. Or a write names a round of the budgets that is over.
     Declined,
@@ -21,6 +20,14 @@ pub(crate) enum Ruling {
     Void,
     /// Any other command, or a barrier.
     Passed,
+}
+
+/// What shows a try to repeat an earlier one.
+#[derive(Clone, Copy)]
+pub(crate) enum KnownBy {
+    /// The one in this place of the call.
+    Memo(u8),
+    Tag,
 }
 
 /// What became of a committed enrollment.

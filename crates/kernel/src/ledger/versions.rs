@@ -245,6 +245,12 @@ impl Head {
         self.past.iter().any(|past| past.done[0] == Some(id)) && in_force == Some(version)
     }
 
+    /// The change that made the record in force, unless that is as it was enrolled or parked.
+    pub fn change_in_force(&self) -> Option<&TryId> {
+        let past = (self.past.as_ref()).filter(|it| self.record == Some(it.fenced))?;
+        past.done[0].as_ref()
+    }
+
     /// Whether home knows of nothing that would have raised this fence.
     pub fn lacks_cause_of(&self, fence: Version) -> bool {
         self.latest_version() < fence.min(DELETED) && self.in_force() != Err(NoRecord::Locked)

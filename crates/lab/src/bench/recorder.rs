@@ -161,6 +161,7 @@ impl Answer {
             | Sealed::AllowanceSpent
             | Sealed::Barred
             | Sealed::Unseen { .. }
+            | Sealed::Marked { .. }
             | Sealed::Whereabouts(_) => return None,
         })
     }

@@ -18,6 +18,16 @@ enum Bug {
     ParkEndsANamedCopy,
     IdentityEndsAnyCopy,
     IdentityEndsItsOwnVersion,
+    VouchesAtOnce,
+    TellsOfALockAtOnce,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Fate {
+    #[default]
+    Here,
+    Left,
+    Locked,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,13 +59,14 @@ enum Phone {
 struct Successor {
     copy: Option<Parked>,
     has_arrived: bool,
+    is_locked: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct World {
-    /// The old fleet's record and whether it has left, now and as an order could bring them back.
-    old: (Record, bool),
-    old_floor: (Record, bool),
+    /// The old fleet's record and what became of it, now and as an order could bring them back.
+    old: (Record, Fate),
+    old_floor: (Record, Fate),
     opening: u8,
     was_inexact: bool,
     new: Successor,
@@ -66,6 +77,7 @@ struct World {
     /// What someone has kept: a bit for each version with a voucher, the highest notice, and an identity with the copy that it names.
     vouchers: u8,
     notice: u8,
+    notice_of_a_lock: bool,
     identity: Option<(Name, Option<Parked>)>,
 }
 
@@ -86,7 +98,7 @@ impl World {
                 change(all.last_mut().unwrap());
             }
         };
-        let (record, is_here) = (self.old.0, !self.old.1);
+        let (record, is_here) = (self.old.0, self.old.1 == Fate::Here);
         let name = match has(Bug::NameLacksTheOpening) {
             true => (0, record.version),
             false => (self.opening, record.version),
@@ -95,6 +107,7 @@ impl World {
         step(is_here && record.version < LAST_VERSION, &|it| {
             (it.old.0.version, it.old.0.password) = (record.version + 1, it.opening)
         });
+        step(is_here, &|it| it.old.1 = Fate::Locked);
         step(true, &|it| it.old_floor = it.old);
         for is_inexact in [false, true] {
             step(self.opening < LAST_OPENING, &|it| {
@@ -104,7 +117,14 @@ impl World {
             });
         }
         step(is_here, &|it| it.identity = Some((name, it.new.copy)));
+        step(self.old.1 == Fate::Locked, &|it| {
+            it.identity = Some(((self.opening, u8::MAX), it.new.copy))
+        });
 
+        step(self.notice_of_a_lock && !self.new.has_arrived, &|it| {
+            it.park(None);
+            it.new.is_locked = true;
+        });
         step(true, &|it| (it.new_floor, it.is_lasting) = (it.new, true));
         step(true, &|it| (it.new, it.is_lasting) = (it.new_floor, true));
         let parked = self.new.copy.filter(|_| !self.new.has_arrived);
@@ -153,7 +173,7 @@ impl World {
                         }
                         None => own.record.version == record.version,
                     };
-                    step(is_here && is_the_same, &|it| it.old.1 = true);
+                    step(is_here && is_the_same, &|it| it.old.1 = Fate::Left);
                 }
             }
             if let Phone::Parking(own) | Phone::Leaving(own) = phone {
@@ -162,15 +182,26 @@ impl World {
                     None if old.name.is_some() && !has(Bug::ParkEndsANamedCopy) => false,
                     None => own.record.version > old.record.version,
                 };
-                step(!self.new.has_arrived && parked.is_none_or(evicts), &|it| {
+                let is_free = !self.new.has_arrived && !self.new.is_locked;
+                step(is_free && parked.is_none_or(evicts), &|it| {
                     it.park(Some(own))
+                });
+                // A released app's later move replaces its like, and does not wait anew.
+                let is_its_like = |old: Parked| {
+                    (old.name, own.name, old.record.version) == (None, None, own.record.version)
+                };
+                step(parked.is_some_and(is_its_like), &|it| {
+                    it.park(Some(own));
+                    it.is_lasting = self.is_lasting;
                 });
             }
         }
         // Whoever has these can do no less than without them. The phones are alike.
         for it in &mut all {
             it.notice = it.notice.max(it.old.0.version);
-            it.vouchers |= u8::from(it.old.1) << it.old.0.version;
+            let signs = |fate, bug| it.old_floor.1 == fate || has(bug) && it.old.1 == fate;
+            it.vouchers |= u8::from(signs(Fate::Left, Bug::VouchesAtOnce)) << it.old.0.version;
+            it.notice_of_a_lock |= signs(Fate::Locked, Bug::TellsOfALockAtOnce);
             it.phones.sort();
         }
         all
@@ -178,7 +209,9 @@ impl World {
 
     fn check(self) -> Result<(), &'static str> {
         match (self.old, self.new.copy.map(|it| it.record)) {
-            ((_, false), _) => Ok(()),
+            ((_, Fate::Here), _) if self.new.has_arrived => Err("an account in both fleets"),
+            ((_, Fate::Here), _) if self.new.is_locked => Err("a lock that was undone"),
+            ((_, Fate::Here | Fate::Locked), _) => Ok(()),
             ((record, _), Some(copy)) if copy == record => Ok(()),
             ((record, _), Some(copy)) if copy.version == record.version => {
                 Err("an undone password")
@@ -196,7 +229,7 @@ fn no_order_in_either_fleet_loses_a_record_that_moves_or_brings_an_undone_passwo
     for (is_named, was_inexact) in [(false, false), (true, false), (true, true)] {
         assert!(worlds.iter().any(|it| {
             let is_so = |copy: Parked| copy.name.is_some() == is_named && copy.record.password > 0;
-            it.old.1
+            it.old.1 == Fate::Left
                 && it.new.has_arrived
                 && it.was_inexact == was_inexact
                 && it.new.copy.is_some_and(is_so)
@@ -214,8 +247,54 @@ fn each_rule_for_rollbacks_is_needed() {
         Bug::ParkEndsANamedCopy,
         Bug::IdentityEndsAnyCopy,
         Bug::IdentityEndsItsOwnVersion,
+        Bug::VouchesAtOnce,
+        Bug::TellsOfALockAtOnce,
     ] {
         let found = explore(|it: World| it.check().map(|()| it.successors(Some(bug))));
         assert!(found.is_err(), "{bug:?}");
+    }
+}
+
+/// A name in the old fleet, which released apps enroll and erase while another app has it leave with no record.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Bare {
+    /// Its version, which is odd while it has a record, and whether it has left.
+    now: (u8, bool),
+    floor: (u8, bool),
+    /// No order undoes the naming of a successor.
+    has_a_successor: bool,
+    was_inexact_since: bool,
+    has_a_voucher: bool,
+}
+
+impl Bare {
+    /// Each of the three flags leaves a rule out.
+    fn successors(self, [if_used, with_no_successor, enrolls]: [bool; 3]) -> Vec<Self> {
+        let ((version, has_left), mut all) = (self.now, [self; 6]);
+        let is_barred = version == 0 && self.was_inexact_since && !enrolls;
+        all[0].now.0 += u8::from(!has_left && !is_barred && version < 4);
+        all[1].now.1 |= version % 2 == 0;
+        all[2].floor = self.now;
+        (all[3].now, all[3].was_inexact_since) = (self.floor, self.has_a_successor);
+        all[4].has_a_successor = true;
+        let needs_no_wait =
+            (version == 0 || if_used) && (self.has_a_successor || with_no_successor);
+        all[5].has_a_voucher |= self.floor.1 || has_left && needs_no_wait;
+        all.into()
+    }
+}
+
+#[test]
+fn a_name_that_was_never_used_gets_its_voucher_at_once_and_no_record_after_it() {
+    let explored = |bugs| {
+        explore(|it: Bare| match it.has_a_voucher && it.now.0 % 2 == 1 {
+            true => Err("an account in both fleets"),
+            false => Ok(it.successors(bugs)),
+        })
+    };
+    let worlds = explored([false; 3]).unwrap();
+    assert!(worlds.iter().any(|it| it.has_a_voucher && !it.floor.1));
+    for bug in 0..3 {
+        assert!(explored(std::array::from_fn(|it| it == bug)).is_err());
     }
 }

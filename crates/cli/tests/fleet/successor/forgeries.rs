@@ -18,7 +18,11 @@ use super::*;
 use crate::by_hand::{Link, opening};
 
 pub async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
-    match answer_to(rig, for_anything(rig), step).await {
+    take_with(rig, for_anything(rig), step).await
+}
+
+async fn take_with(rig: &Rig, token: String, step: Move) -> Result<Whereabouts, Objection> {
+    match answer_to(rig, token, step).await {
         Answer::Whereabouts(whereabouts) => Ok(whereabouts),
         Answer::Invalid(objection) => Err(objection),
         other => panic!("{other:?}"),
@@ -65,21 +69,20 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         account: account(0),
     });
     let from = as_predecessor(old);
+    let one_token = for_anything(new);
     let park = |person, version| {
         let (key, pepper, cost) = (key_of(person), new.credentials(0).pepper, Stretching::CHEAP);
         let stretched = typed(person).stretch(&in_new.fleet, &account(0), pepper.as_ref(), cost);
         let check = Checks::new(pepper.as_ref(), &in_new).of(Spelling::Folded);
         let record = NewRecord::new(&in_new, &stretched.unwrap(), cost, check, &key);
         let id = key.parking_id(&in_new, version);
-        take(
-            new,
-            Move::Park {
-                id,
-                from,
-                version,
-                record,
-            },
-        )
+        let park = Move::Park {
+            id,
+            from,
+            version,
+            record,
+        };
+        take_with(new, one_token.clone(), park)
     };
     let leave = |person: Option<usize>, version| {
         let to = Destination::new(
@@ -322,15 +325,16 @@ pub async fn leave_as(record: Option<RecordName>, Fleets { old, new }: &Fleets) 
 /// See journal/bugs/stale-copy-arrives.md. The copy is of a record that restored stand-ins have undone.
 #[tokio::test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn an_older_apps_move_after_restored_stand_ins_undoes_no_later_change() {
     let fleets = &Fleets::start().await;
     fleets.old.people().enroll(0..1);
     let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
     assert_eq!(heard, Whereabouts::Parked);
+    // Tickets are dated in seconds.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     assert!(park_by_version(fleets).await && leave_by_version(fleets).await);
     let heard = fleets.phone(0).recover(typed(0)).await;
-    assert_eq!(heard.name(), "key", "known issue: {heard}");
+    assert_eq!(heard.name(), "key", "{heard}");
 }
 
 /// See journal/bugs/successor-is-rolled-back.md. The name leaves for a copy that is not there, as after such a rollback.

@@ -95,3 +95,37 @@ async fn a_move_that_began_before_a_rollback_of_the_old_fleet_undoes_no_later_ch
         10,
     );
 }
+
+/// See journal/bugs/backup-confirms-an-undone-record.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn after_a_rollback_a_backup_confirms_no_key_and_no_password_that_was_undone() {
+    let fleets @ Fleets { new, .. } = &Fleets::start().await;
+    let [first, second, third] = [(); 3].map(|()| Keychain::default());
+    let device = |person, keychain| fleets.backup(person, keychain);
+    let (own, other) = (
+        || Password::new("plum-tree-41"),
+        || Password::new("pear-tree-52"),
+    );
+    let key = device(0, &first).turn_on(typed(0)).await.unwrap().key;
+    device(2, &first).turn_on(own()).await.unwrap();
+    let before = Machines::copy(new).await;
+    device(0, &first).change_password(own()).await.unwrap();
+    device(0, &first).check_password(own()).await.unwrap();
+    device(1, &second).turn_on(own()).await.unwrap();
+    before.put_back(new).await;
+
+    // Each account gets the version that it had.
+    assert_eq!(
+        fleets.phone(0).reset_password(&key, other()).await.name(),
+        "changed"
+    );
+    device(1, &third).turn_on(own()).await.unwrap();
+    let password = device(0, &first).check_password(own()).await;
+    let key = device(1, &second).status().await.map(drop);
+    assert_eq!(
+        [password, key].map(|it| it.err().map(|it| it.code)),
+        [Some("changed_elsewhere"); 2]
+    );
+    device(2, &first).check_password(own()).await.unwrap();
+}

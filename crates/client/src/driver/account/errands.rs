@@ -84,6 +84,8 @@ pub fn whereabouts_in(answer: Answer) -> Heard {
         Answer::Locked => Ok(None),
         Answer::Denied(denial) => Err(BadAccount::Token(denial).into()),
         Answer::Invalid(Objection::Malformed) => Err(invalid(OUTDATED)),
+        // It has left, and an order could still undo that.
+        Answer::Invalid(Objection::Moved) => Err(failure(Obstacle::Moving)),
         Answer::Invalid(objection) => Err(invalid(objection)),
         Answer::AllowanceSpent => Err(failure(Obstacle::AllowanceSpent)),
         _ => Err(failure(Obstacle::FalseFleet)),

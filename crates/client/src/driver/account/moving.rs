@@ -56,6 +56,8 @@ pub(super) struct Moving {
     is_located: bool,
     /// The version of the record that it has parked, in the old fleet and in the new. The second may be too low.
     copied: Option<(Version, Version)>,
+    /// The name of the copy that it has last parked.
+    parked: Option<RecordName>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -95,7 +97,8 @@ impl Account {
     /// off, the key is safe: any later call, on any phone, finds it in the old fleet or finishes the move.
     ///
     /// A new fleet on TPMs first keeps a copy for 25 minutes. Until then this ends `Unknown`, with [`Obstacle::NotYet`],
-    /// and the old fleet goes on serving. Call it again after a later recovery.
+    /// and the old fleet goes on serving. Call it again after a later recovery. An old fleet on TPMs then waits as long
+    /// before it hands the count over. Until then every call on every device ends with [`Obstacle::Moving`].
     pub async fn move_to_successor(&mut self, password: Password) -> Outcome {
         let recover = AppRequest::Recover {
             password: password.clone().into(),
@@ -197,10 +200,8 @@ impl Account {
         if password.flaw(Spelling::Folded).is_some() {
             return Err(invalid(UNSPELLABLE));
         }
-        let secret = key.reset_secret(self.side(Side::Old).binding());
         let (version, new) = (identity.version, self.side(Side::New));
         let id = key.parking_id(new.binding(), version);
-        let to = Destination::new(&new.binding().fleet, Some(&id));
         let (stretch, turns) = (
             new.stretch_to_park(password),
             self.wires.client.0.stretches.clone(),
@@ -219,23 +220,61 @@ impl Account {
         {
             (parked_as, heard) = (later, self.offer(identity, copy).await.map_err(in_doubt)?);
         }
-        match heard {
-            Some(Whereabouts::Parked) => {}
-            Some(Whereabouts::Early) => return Err(in_doubt(failure(Obstacle::NotYet))),
-            _ => return Ok(heard),
+        if !matches!(heard, Some(Whereabouts::Parked | Whereabouts::Early)) {
+            return Ok(heard);
+        }
+        self.pair().parked = Some(identity.record);
+        if heard == Some(Whereabouts::Early) {
+            return Err(in_doubt(failure(Obstacle::NotYet)));
         }
         self.pair().copied = Some((version, parked_as));
+        let left = self.leave_and_arrive(key, version, identity.record).await;
+        left.map(|()| heard).map_err(in_doubt)
+    }
+
+    async fn leave_and_arrive(
+        &mut self,
+        key: &BackupKey,
+        version: Version,
+        record: RecordName,
+    ) -> Result<(), Outcome> {
+        let new = self.side(Side::New).binding();
         let leave = Move::LeaveAs {
             version,
-            record: identity.record,
-            to,
-            secret,
+            record,
+            to: Destination::new(&new.fleet, Some(&key.parking_id(new, version))),
+            secret: key.reset_secret(self.side(Side::Old).binding()),
         };
-        let left = self.step(Side::Old, leave).await;
-        if let Some(Whereabouts::Left(voucher)) = left.map_err(in_doubt)? {
-            self.arrive(voucher).await.map_err(in_doubt)?;
+        if let Some(Whereabouts::Left(voucher)) = self.step(Side::Old, leave).await? {
+            self.arrive(voucher).await?;
         }
-        Ok(heard)
+        Ok(())
+    }
+
+    /// The name of the copy that its move has parked.
+    pub(crate) fn parked(&self) -> Option<RecordName> {
+        self.moving.as_ref()?.parked
+    }
+
+    /// Takes the next steps of the move that parked that copy of this key, as far as the fleets allow. It needs no password.
+    pub(crate) async fn go_on_moving(
+        &mut self,
+        key: &BackupKey,
+        version: Version,
+        record: RecordName,
+    ) -> Result<(), Outcome> {
+        self.check_the_credentials_of_a_move(Stake::StoredKey)?;
+        let (from, new) = (self.pair().from, self.side(Side::New));
+        let inquiry = Move::Inquire {
+            from,
+            record,
+            id: key.parking_id(new.binding(), version),
+            pepper_check: new.check_to_park(),
+        };
+        match timeout(NEW_FLEETS_SAY, self.step(Side::New, inquiry)).await {
+            Ok(Ok(Some(Whereabouts::Parked))) => self.leave_and_arrive(key, version, record).await,
+            _ => Ok(()),
+        }
     }
 
     /// Makes the call in whichever fleet has the account.
@@ -388,21 +427,23 @@ impl Account {
     }
 
     async fn carry_a_notice(&mut self) -> Result<(), Outcome> {
-        let Some(Whereabouts::Stayed(notice)) = self.step(Side::Old, Move::Ask).await? else {
-            return Ok(());
-        };
         let from = self.pair().from;
+        let may_have_a_copy = match self.step(Side::Old, Move::Ask).await? {
+            Some(Whereabouts::Stayed(notice)) => {
+                let told = self.step(Side::New, Move::Tell { from, notice }).await?;
+                matches!(told, Some(Whereabouts::Vacant(1..)))
+            }
+            // There is no notice of a lock while an order could undo it.
+            heard => heard.is_none(),
+        };
         // A copy that is known by its record's name gives way only to an identity.
-        if let Some(Whereabouts::Vacant(1..)) =
-            self.step(Side::New, Move::Tell { from, notice }).await?
-            && let Some(identity) = self.identify(RecordName::NONE).await?
-        {
+        if may_have_a_copy && let Some(identity) = self.identify(RecordName::NONE).await? {
             self.offer(identity, None).await?;
         }
         Ok(())
     }
 
-    /// `None` if the name has left, or is locked.
+    /// `None` if the name has left, or is locked for good.
     async fn identify(&mut self, copy: RecordName) -> Result<Option<Identity>, Outcome> {
         Ok(match self.step(Side::Old, Move::Identify(copy)).await? {
             Some(Whereabouts::Identified(identity)) => Some(identity),
@@ -553,6 +594,7 @@ impl Account {
             faces: Side::New,
             is_located: false,
             copied: None,
+            parked: None,
         }));
     }
 

@@ -2,13 +2,23 @@
 
 use std::sync::Mutex;
 
-use hushvault_protocol::wire::Answer;
+use hushvault_protocol::marks::{Mark, Marks};
+use hushvault_protocol::wire::{Answer, Objection};
 use hushvault_protocol::{FleetId, Version};
 
 use super::Account;
 use super::errands::{ask, failure, whereabouts_in};
 use crate::machine::{AnchorStore, Question};
-use crate::{Obstacle, Outcome, Spelling};
+use crate::{BackupKey, Obstacle, Outcome, Spelling};
+
+/// The account in the fleet that last answered for it, at a moment after the call began.
+#[derive(Clone, Copy)]
+pub(crate) struct Present {
+    pub fleet: FleetId,
+    pub version: Version,
+    /// There are none with no record, or from a box of release 0.3.0.
+    pub marks: Option<Marks>,
+}
 
 struct Lasting([u8; 32]);
 
@@ -23,15 +33,40 @@ impl AnchorStore for Lasting {
 }
 
 impl Account {
-    /// The account's version in the fleet that last answered for it, from a moment after this call began.
-    pub(crate) async fn present(&mut self) -> Result<(FleetId, Version), Outcome> {
+    pub(crate) async fn present(&mut self) -> Result<Present, Outcome> {
+        let answer = match self.ask_here(Question::Marks).await? {
+            Answer::Invalid(Objection::Malformed) => self.ask_here(Question::Version).await?,
+            answer => answer,
+        };
+        let (version, marks) = match answer {
+            Answer::Marked { version, marks } => (version, Some(marks)),
+            Answer::Unseen { version } => (version, None),
+            Answer::Locked => return Err(Outcome::Locked),
+            other => return whereabouts_in(other).and(Err(failure(Obstacle::FalseFleet))),
+        };
+        Ok(Present {
+            fleet: self.session.binding().fleet,
+            version,
+            marks,
+        })
+    }
+
+    async fn ask_here(&mut self, question: Question) -> Result<Answer, Outcome> {
         let tell = Mutex::new(&mut self.tell);
         let side = (&mut self.session, &mut self.wires);
-        match ask(side, (self.epoch, &tell), Question::Version).await? {
-            Answer::Unseen { version } => Ok((self.session.binding().fleet, version)),
-            Answer::Locked => Err(Outcome::Locked),
-            other => Err((whereabouts_in(other).err()).unwrap_or(failure(Obstacle::FalseFleet))),
-        }
+        ask(side, (self.epoch, &tell), question).await
+    }
+
+    /// Whether the record that it has just looked at may hold this key.
+    pub(crate) fn may_hold(&self, present: Present, key: &BackupKey) -> bool {
+        let check = key.reset_secret(self.session.binding()).check();
+        (present.marks).is_none_or(|it| it.key == Mark::of_key(&check))
+    }
+
+    /// Whether its last key came from a record at that fleet and version.
+    pub(crate) fn got_its_key_at(&self, it: Present) -> bool {
+        self.session.binding().fleet == it.fleet
+            && self.session.version_of_the_key() == Some(it.version)
     }
 
     /// Every try goes with this anchor, so a typo that is typed again at one record is no second guess.

@@ -274,7 +274,7 @@ impl State {
                 };
                 self.memory.unrefunded.clear();
                 let held = self.ticket.as_mut()?;
-                let version = held.record?.version;
+                let version = *self.version_of_the_key.insert(held.record?.version);
                 if running.operation.goal != Goal::ChangePassword {
                     // The app sees which key is in force, and that is all that such a bookmark could tell it.
                     let bookmark = self.memory.bookmark();

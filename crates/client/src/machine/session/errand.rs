@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::password::NewRecordExt;
+use hushvault_protocol::Version;
 use hushvault_protocol::moving::{Move, Predecessor};
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{Answer, Finish, NewRecord, Open, Purpose};
 use rand_core::CryptoRng;
@@ -14,12 +16,13 @@ use crate::machine::timing::{AFTER_FAILURE, TELL_SILENCE_AFTER, Work};
 use crate::machine::{Effect, Event, Stretch, StretchResult, Turn, earliest};
 use crate::password::{Job, Terms};
 use crate::pepper::Checks;
-use crate::{BackupKey, Field, Obstacle, Password};
+use crate::{BackupKey, Field, Obstacle, Password, Spelling};
 
 pub enum Question {
     Whereabouts(Predecessor),
     Step(Box<Move>),
     Version,
+    Marks,
     Origin,
 }
 
@@ -116,6 +119,7 @@ impl Errand {
         let (purpose, work) = match self.question {
             Question::Whereabouts(from) => (Purpose::Whereabouts(from), Work::AtHome),
             Question::Origin => (Purpose::Origin, Work::AtHome),
+            Question::Marks => (Purpose::Marks, Work::AtHome),
             Question::Step(_) => (Purpose::Move, Work::None),
             // A recall of an unused id hears it.
             Question::Version => (Purpose::RecallReset(ResetId(turn.bytes())), Work::AtHome),
@@ -141,15 +145,27 @@ impl Session {
     }
 
     pub(crate) fn record_to_park(&self, stretched: &StretchResult, key: &BackupKey) -> NewRecord {
-        let (
-            State {
-                binding,
-                credentials,
-                ..
-            },
-            terms,
-        ) = (&self.state, stretched.terms);
-        let check = Checks::new(credentials.pepper.as_ref(), binding).of(terms.spelling);
-        NewRecord::new(binding, &stretched.password, terms.cost, check, key)
+        let (binding, cost) = (&self.state.binding, stretched.terms.cost);
+        NewRecord::new(
+            binding,
+            &stretched.password,
+            cost,
+            self.check_to_park(),
+            key,
+        )
+    }
+
+    pub(crate) fn check_to_park(&self) -> Option<PepperCheck> {
+        let State {
+            binding,
+            credentials,
+            ..
+        } = &self.state;
+        Checks::new(credentials.pepper.as_ref(), binding).of(Spelling::Folded)
+    }
+
+    /// Of the record that last gave a key.
+    pub(crate) fn version_of_the_key(&self) -> Option<Version> {
+        self.state.version_of_the_key
     }
 }

@@ -89,6 +89,7 @@ impl State {
         let work = match open.purpose {
             Purpose::Status
             | Purpose::Origin
+            | Purpose::Marks
             | Purpose::Whereabouts(_)
             | Purpose::CurrentExchange
             | Purpose::Recall(_)

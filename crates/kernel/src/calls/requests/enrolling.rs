@@ -63,6 +63,10 @@ fn meet_the_parked(enrollment: &Enrollment, scene: &mut Scene) -> Next {
 }
 
 fn propose(enrollment: &Enrollment, scene: &mut Scene, may_evict: bool) -> Next {
+    // Its voucher was signed at once, so the successor may have it.
+    if scene.head.is_unused() && scene.home().may_have_undone_a_leaving() {
+        return Answer::Invalid(Objection::Moved).into();
+    }
     let enrollment = Enrollment {
         may_evict,
         ..enrollment.clone()

@@ -48,7 +48,7 @@ pub(crate) use self::forgetting::Forgetting;
 use self::forgetting::{fence_a_lockout, may_lack_locks, relock_late};
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, quick_sites, report_fence, settle};
-pub(crate) use self::moving::{Asked, Moving};
+pub(crate) use self::moving::{Asked, Mover, Moving};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
@@ -68,7 +68,7 @@ use crate::ledger::command::{Command, Enrollment, Matched, Milestone};
 use crate::ledger::funds::Funds;
 use crate::ledger::head::Head;
 use crate::ledger::rows::Found;
-use crate::ledger::rulings::{Known, NoRecord, Ruling};
+use crate::ledger::rulings::{Known, KnownBy, NoRecord, Ruling};
 use crate::store::Stored;
 
 /// From a call to the vault.
@@ -91,8 +91,8 @@ pub struct Request {
     has_asked: bool,
     /// It is a barrier, and home stood here when it passed.
     passed_at: Option<u64>,
-    /// It is a try that only repeats another: that of the memo in this place, or else one with its tag.
-    retyped: Option<Option<u8>>,
+    /// It is a try that only repeats another.
+    retyped: Option<KnownBy>,
 }
 
 impl Request {
@@ -513,9 +513,9 @@ impl Requests {
         let Some(mut open) = self.take_if(request_id, awaited) else {
             return self.note_commit(log, request_id);
         };
-        if let Ruling::Retyped(place, id) = &ruling {
+        if let Ruling::Retyped(known_by, id) = &ruling {
             open.request.operation.go_on_as(*id);
-            open.request.retyped = Some(*place);
+            open.request.retyped = Some(*known_by);
         }
         let step =
             |this: &mut Self, scene: &mut Scene, request: &Request, _| match &request.operation {
@@ -553,12 +553,12 @@ impl Requests {
                 moving::gone(&scene.head).into()
             }
             Next::Decide(Decision::Answer(wire::Answer::Wrong { .. }))
-                if let Some(place) = request.retyped =>
+                if let Some(known_by) = request.retyped =>
             {
                 let guesses_left = scene.head.guesses_left();
-                Next::from(match place {
-                    Some(memo) => wire::Answer::Retyped { memo, guesses_left },
-                    None => wire::Answer::Repeated { guesses_left },
+                Next::from(match known_by {
+                    KnownBy::Memo(memo) => wire::Answer::Retyped { memo, guesses_left },
+                    KnownBy::Tag => wire::Answer::Repeated { guesses_left },
                 })
             }
             _ => next,

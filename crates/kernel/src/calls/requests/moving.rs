@@ -1,13 +1,16 @@
 //! A step of a move between fleets, if it is due, and then the account's whereabouts. It begins with a barrier at home.
 
-use hushvault_protocol::Version;
 use hushvault_protocol::moving::{Destination, Identity, RecordName, Whereabouts};
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::token::Denial;
+use hushvault_protocol::token::{Denial, Fingerprint};
 use hushvault_protocol::wire::{Answer, Hint, Objection};
+use hushvault_protocol::{EnrollmentId, Version};
 
 use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
+use crate::base::tuning::MOVE_RETRIES_S;
+use crate::consensus::replica::Replica;
 use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::governance::keys::{Lineage, TryId};
 use crate::ledger::command::Command;
@@ -42,6 +45,36 @@ pub(crate) enum Asked {
     Heed(Option<Version>),
     /// Likewise of an identity, with any copy of its record.
     Offer(Box<Identity>, Option<(Parking, Box<Sealed>)>),
+    /// Whether the copy with this name waits for this voucher, under this pepper.
+    Inquiry(RecordName, Destination, Option<PepperCheck>),
+}
+
+/// The ticket that a released app parked a copy with: its expiry, and its token. The copy's name ends with these.
+///
+/// After restored stand-ins, two copies for one voucher can differ in their password. To compare them would test a password
+/// at no guess. So a later move's copy replaces an earlier one's.
+#[derive(PartialEq, PartialOrd)]
+pub(crate) struct Mover(u64, [u8; 6]);
+
+impl Mover {
+    /// The rest is random, so that no identity can name a copy beforehand.
+    pub fn id(mut id: [u8; 16], expiry: u64, token: Fingerprint) -> EnrollmentId {
+        id[5..10].copy_from_slice(&expiry.to_be_bytes()[3..]);
+        id[10..].copy_from_slice(&token.0);
+        EnrollmentId(id)
+    }
+
+    fn of(record: &Record) -> Self {
+        let id = record.enrollment_id.0;
+        let expiry = (u128::from_be_bytes(id) >> 48) as u64 % (1 << 40);
+        Self(expiry, std::array::from_fn(|at| id[10 + at]))
+    }
+
+    /// Release 0.2.0 kept a hash there, which is far from any time.
+    fn follows(&self, other: &Self) -> bool {
+        self.0.abs_diff(other.0) > 1 << 24
+            || self > other && (self.1 != other.1 || self.0 - other.0 > MOVE_RETRIES_S)
+    }
 }
 
 impl From<Whereabouts> for Next {
@@ -80,7 +113,7 @@ impl Moving {
         if scene.head.is_parked_against(&step) {
             return Answer::Invalid(Objection::Parked).into();
         }
-        let (account, mut may_evict) = (scene.account, self.may_evict || is_trusted);
+        let mut may_evict = self.may_evict || is_trusted;
         match &mut step {
             _ if let Asked::Offer(identity, copy) = &self.asked
                 && scene.head.is_parked()
@@ -102,7 +135,7 @@ impl Moving {
                 if !self.names_the_record && scene.home().inexact_eras().next().is_some() {
                     return Answer::Invalid(Objection::Parked).into();
                 }
-                *enrollment = Some(scene.cx.keys.enrollment(account, id));
+                *enrollment = Some(scene.cx.keys.enrollment(scene.account, id));
             }
             Step::Park(parking, record) if scene.head.is_parked() => {
                 let Some((own, parked)) = beside_the_parked(record, scene) else {
@@ -110,11 +143,16 @@ impl Moving {
                 };
                 // Anyone can claim to have a later copy. Another key's must wait until a notice has ended this one.
                 may_evict &= !can_discard || parked.body.reset_check.is(&own.body.reset_check);
-                // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
-                if scene.head.parking() == Some(*parking)
-                    && own.body.pepper_check != parked.body.pepper_check
-                {
-                    return Whereabouts::Vacant(parking.version).into();
+                if scene.head.parking() == Some(*parking) {
+                    let may_replace = can_discard && !scene.head.has_a_named_copy();
+                    let is_later = may_replace && Mover::of(&own).follows(&Mover::of(&parked));
+                    // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
+                    if own.body.pepper_check != parked.body.pepper_check || is_later && !may_evict {
+                        return Whereabouts::Vacant(parking.version).into();
+                    } else if is_later {
+                        step =
+                            Step::ParkAgain(*parking, record.clone(), scene.head.vacant_version());
+                    }
                 }
             }
             // Its host could hold it back until a copy is there.
@@ -133,13 +171,7 @@ impl Moving {
         {
             Answer::AllowanceSpent.into()
         } else {
-            let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
-            scene.propose_at_home(Command::Move(Move {
-                account,
-                step,
-                may_evict,
-                order,
-            }))
+            propose(step, may_evict, scene)
         }
     }
 
@@ -175,7 +207,7 @@ impl Moving {
     /// token that could lock the name anyway.
     fn step(&self, head: &Head, can_discard: bool, may_lock: bool) -> Option<Step> {
         match self.asked {
-            Asked::Whereabouts | Asked::Notice(_) => None,
+            Asked::Whereabouts | Asked::Notice(_) | Asked::Inquiry(..) => None,
             Asked::Offer(_, ref copy) => {
                 let over = head.is_parked().then(|| head.vacant_version());
                 match copy.clone() {
@@ -201,7 +233,7 @@ impl Moving {
         }
     }
 
-    fn report(&self, scene: &Scene) -> Next {
+    fn report(&self, scene: &mut Scene) -> Next {
         let head = &scene.head;
         let parks = |it| matches!(self.asked, Asked::Step(Step::Park(own, _)) if own == it);
         let version = match head.in_force() {
@@ -212,7 +244,23 @@ impl Moving {
             Ok(version) => Some(version),
             Err(NoRecord::NoAccount) => Some(head.vacant_version()),
         };
+        let signs_of_an_end = match version {
+            Some(_) => head.has_left(),
+            None => matches!(self.asked, Asked::Notice(_)),
+        };
         let whereabouts = match (version, head.parking()) {
+            _ if signs_of_an_end && !has_a_lasting_end(scene) => {
+                return match version {
+                    _ if head.dated.is_none() => propose(Step::Date, false, scene),
+                    // Released apps take most other answers for a name that has no record.
+                    Some(_) => Answer::Invalid(Objection::Moved).into(),
+                    // Its copy can go at once: an order that undoes the lock gives the record another name.
+                    None if matches!(self.asked, Asked::Notice(Some(_))) && !head.has_left() => {
+                        Next::Decide(Decision::Stayed(Some(Version::MAX)))
+                    }
+                    None => Answer::Locked.into(),
+                };
+            }
             (Some(_), _) if let Some(Transit::Left(to)) = head.transit => {
                 return Next::Decide(Decision::Left(to, head.guesses_left()));
             }
@@ -221,7 +269,10 @@ impl Moving {
             }
             _ if self.from.is_some() && self.from == head.origin() => Whereabouts::Arrived,
             (None, _) => return Answer::Locked.into(),
-            (_, Some(it)) if parks(it) && has_a_lasting_copy(scene) => Whereabouts::Parked,
+            (_, Some(it)) if parks(it) && how_it_lasts(scene) == Whereabouts::Parked => {
+                Whereabouts::Parked
+            }
+            (_, Some(it)) if self.asks_after(it, scene) => how_it_lasts(scene),
             // A released app takes this, and no other answer, as a reason to come again later.
             (_, Some(it)) if parks(it) => return Answer::AllowanceSpent.into(),
             (_, Some(it)) if self.from == Some(it.voucher.0) => Whereabouts::Vacant(it.version),
@@ -230,6 +281,27 @@ impl Moving {
         };
         whereabouts.into()
     }
+
+    fn asks_after(&self, parking: Parking, scene: &Scene) -> bool {
+        let Asked::Inquiry(name, to, pepper_check) = self.asked else {
+            return false;
+        };
+        let is_so =
+            |it: Record| it.enrollment_id.0 == name.0 && it.body.pepper_check == pepper_check;
+        (self.from, to) == (Some(parking.voucher.0), parking.voucher.1)
+            && scene.head.has_a_named_copy()
+            && scene.home().record(&scene.stored).is_some_and(is_so)
+    }
+}
+
+fn propose(step: Step, may_evict: bool, scene: &mut Scene) -> Next {
+    let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
+    scene.propose_at_home(Command::Move(Move {
+        account: scene.account,
+        step,
+        may_evict,
+        order,
+    }))
 }
 
 /// The answer to an offer, unless the copy that is parked must go.
@@ -259,10 +331,7 @@ fn keeps_its_place(
         // A `Leave` can, at this version. So only what fits the same voucher may take its place.
         Whereabouts::Vacant(parking.version)
     } else if scene.head.has_a_named_copy() && name == identity.record {
-        match has_a_lasting_copy(scene) {
-            true => Whereabouts::Parked,
-            false => Whereabouts::Early,
-        }
+        how_it_lasts(scene)
     } else if name == identity.copy {
         return None;
     } else {
@@ -271,15 +340,32 @@ fn keeps_its_place(
     Some(whereabouts.into())
 }
 
-/// Whether no order can undo the parking. Stand-ins that are put back can undo anything, so waiting would not help.
-fn has_a_lasting_copy(scene: &Scene) -> bool {
-    let (Some(Transit::ParkedAt(_, index) | Transit::Named(_, index)), home) =
-        (scene.head.transit, scene.home())
-    else {
-        return true;
-    };
-    home.in_force().charter.tpm.is_none()
-        || scene.logs[home.log()].lasting.covers(index, home.tip())
+/// Whether no order can undo this entry. Stand-ins that are put back can undo anything, so waiting would not help.
+pub(super) fn is_lasting(log: &Replica, index: u64) -> bool {
+    log.ledger.in_force().charter.tpm.is_none() || log.lasting.covers(index, log.ledger.tip())
+}
+
+/// What the phone hears whose copy is parked.
+fn how_it_lasts(scene: &Scene) -> Whereabouts {
+    match scene.head.transit {
+        Some(Transit::ParkedAt(_, index) | Transit::Named(_, index))
+            if !is_lasting(&scene.logs[scene.account.home()], index) =>
+        {
+            Whereabouts::Early
+        }
+        _ => Whereabouts::Parked,
+    }
+}
+
+/// Whether no order can make this fleet serve a name again that has left or is locked.
+///
+/// One that was never used need not wait, or no first enrollment would be prompt. After such an order, none is enrolled here.
+fn has_a_lasting_end(scene: &Scene) -> bool {
+    let (head, home) = (&scene.head, &scene.logs[scene.account.home()]);
+    is_lasting(home, head.dated.unwrap_or(u64::MAX))
+        || home.ledger.in_force().format < AFTER_0_3_0
+        || head.is_closed
+        || head.is_unused() && !head.has_inherited_a_lock() && home.ledger.successor().is_some()
 }
 
 /// Whether the name has no record here, and may have one or a count in a predecessor that still counts.

@@ -1,5 +1,6 @@
 //! Requests that change nothing. Each answers from the home ledger, after a barrier has shown it to be current.
 
+use hushvault_protocol::marks::{Mark, Marks};
 use hushvault_protocol::moving::Whereabouts;
 use hushvault_protocol::token::{Denial, IssuerKey};
 use hushvault_protocol::wire::{Answer, Hint, Objection};
@@ -22,6 +23,7 @@ pub enum Read {
     Status,
     /// The same, unless the account has come from another fleet, where a phone may have left a write in doubt.
     Origin,
+    Marks,
     /// The status of an account that nobody has, which needs no read.
     Barrier,
     /// Likewise, what a ticket for an enrollment or a deletion must know of this log.
@@ -81,6 +83,18 @@ impl Read {
                     Answer::Active { guesses_left }.into()
                 })
             }
+            Self::Marks => match (head.in_force(), scene.home().record(&scene.stored)) {
+                (Ok(version), Some(record)) => {
+                    let key = Mark::of_key(&record.body.reset_check);
+                    let change = head.change_in_force().map_or(&[][..], |it| &it.0);
+                    let record = Mark::of_record(&record.enrollment_id, change);
+                    let marks = Marks { key, record };
+                    Answer::Marked { version, marks }.into()
+                }
+                (Ok(_), None) => Next::Reply(Decision::Hint(Hint::GaveUp)),
+                // No try has this id.
+                (Err(_), _) => Self::Fate(TryId([0; _])).passed_barrier(scene),
+            },
             // A round that is out of date costs only another `open`.
             Self::Funds => Next::Reply(Decision::Funds(scene.home().funds(None))),
             Self::UnknownIssuer(known) => {

@@ -11,6 +11,7 @@
 //! | about 16, after any change | the [`Past`], and the record's version |
 //! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
 //! | 1 until a write is settled, from format 6 on | what the feed has yet to tell |
+//! | about 4, and never beside a write that is not settled | the index at which it was dated |
 
 use hushvault_protocol::{EnrollmentId, GUESSES};
 use serde::Serialize;
@@ -57,6 +58,7 @@ impl Head {
             put(&mut bytes, &(past, self.record.unwrap_or_default()));
             bytes.extend((!self.untold.is_empty()).then_some(self.untold.0));
         }
+        self.dated.iter().for_each(|it| put(&mut bytes, it));
         bytes
     }
 
@@ -96,6 +98,9 @@ impl Head {
             if head.past.iter().any(|it| it.unsettled.is_some()) {
                 head.untold.0 = bytes.split_off_first().map_or(0, |it| *it);
             }
+        }
+        if !bytes.is_empty() && flags & (HAS_RECORD | IS_CLOSED) == 0 {
+            head.dated = Some(take(&mut bytes).filter(|index| *index > 0)?);
         }
         head.record = (flags & HAS_RECORD != 0).then_some(version);
         head.is_closed = flags & IS_CLOSED != 0;

@@ -112,6 +112,13 @@ fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
         head.transit = head.parking().map(|it| Transit::Named(it, u64::MAX));
         (head.past.as_mut().unwrap().unsettled, head.untold.0) = (None, 0);
         assert!(head.to_bytes().len() <= bytes.len());
+
+        // Nor is such a head dated.
+        head.transit = head.parking().map(|it| Transit::Left(it.voucher.1));
+        (head.record, head.dated) = (None, Some(u64::MAX));
+        assert!(head.to_bytes().len() <= bytes.len());
+        let again = Head::from_bytes(head.account, head.now, &head.to_bytes());
+        assert_eq!(again.unwrap().dated, head.dated);
     }
 }
 
