@@ -16,4 +16,4 @@ An independent tester brought the chip back with today's `order submit`, which l
 `in_format_5_no_box_is_offered_an_order_that_brings_a_removed_chip_back` shows that.
 The check is seconds old if an admin address is silent. In a fleet with only old boxes, a second tester got the order through in that time.
 
-**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.
+**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone. `in_format_5_a_box_proposes_no_order_that_brings_a_removed_chip_back` keeps the check that each box makes.

@@ -231,6 +231,12 @@ fn a_frame_on_a_detour_is_passed_on_only_as_it_comes_from_its_first_box() {
     assert_eq!(sent, [1, 0]);
 }
 
+impl<H: Host> Vault<H> {
+    pub(crate) fn first_ledger(&mut self) -> &mut Ledger {
+        &mut self.logs[0].ledger
+    }
+}
+
 fn enact(vault: &mut Vault<Policy>, command: CharterCommand) {
     let command = Committed::assumed(Command::Enact(command.into()));
     (vault.logs[0].ledger).rule_on(command, &mut std::iter::empty(), &vault.cx.keys);
