@@ -10,6 +10,9 @@ const [ANCHOR_BYTES, MARK_BYTES] = [32, 8];
 /** By its name, how to release each anchor whose verdict one client has given to the app, and that is unacknowledged. */
 export type Verdicts = Map<string, () => void>;
 
+/** For each client, the anchors that have gone out as zeros, since they could not be stored. */
+const UNSTORED = new WeakMap<Verdicts, Set<string>>();
+
 export class Anchor {
   /** If it is set, every try goes with this, and nothing is stored. */
   lasting?: Uint8Array;
@@ -17,6 +20,7 @@ export class Anchor {
   /** Of this account's latest try. It is empty if it could not be written. */
   #mark?: string;
   #release?: () => void;
+  readonly #unstored: Set<string>;
 
   constructor(
     { fleet, account }: Owner,
@@ -24,6 +28,7 @@ export class Anchor {
     private readonly store?: AnchorStore,
   ) {
     this.#name = hash(fleet, account);
+    UNSTORED.set(verdicts, (this.#unstored = UNSTORED.get(verdicts) ?? new Set()));
   }
 
   /** For a try that is about to leave. It makes one if there is none, and gives zeros if it cannot. */
@@ -32,8 +37,10 @@ export class Anchor {
     // The app has outlived that verdict, so this is as good as the next call of the account that gave it.
     this.verdicts.get(this.#name)?.();
     const mark = randomBytes(MARK_BYTES);
-    const isMarked = succeeds(() => this.store!.use(this.#name, randomBytes(ANCHOR_BYTES), mark));
+    const anchor = this.#unstored.has(this.#name) ? new Uint8Array(ANCHOR_BYTES) : randomBytes(ANCHOR_BYTES);
+    const isMarked = succeeds(() => this.store!.use(this.#name, anchor, mark));
     const stored = this.#read();
+    if (!stored) this.#unstored.add(this.#name);
     this.#mark = isMarked && stored ? bytesToHex(mark) : "";
     return stored?.subarray(0, ANCHOR_BYTES) ?? new Uint8Array(ANCHOR_BYTES);
   }
@@ -57,6 +64,7 @@ export class Anchor {
   }
 
   remove(): void {
+    this.#unstored.delete(this.#name);
     succeeds(() => this.store?.remove(this.#name));
   }
 

@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { mkdtempSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
+import { Anchor } from "../src/anchor.js";
 import { folder } from "../src/platform/node-folder.js";
+import { itemsOf, storeIn } from "../src/store.js";
 import { KEY, NEW, OLD, Phone, TYPO, isFinish, newStorage, type Request } from "./troubled-phone.js";
 
 const recover =
@@ -62,6 +64,20 @@ test("a typo that gets no answer is one guess though the storage is full", async
     await phone.doubt(recover(TYPO), "lose", isFinish);
   }
   assert.equal(await phone.ask(recover(OLD)), "key 9");
+});
+
+test("an anchor that could not be stored stays the same until its verdict is seen", () => {
+  const [storage, verdicts] = [newStorage(), new Map<string, () => void>()];
+  const owner = { fleet: new Uint8Array(32), account: "ana" };
+  const screen = () => new Anchor(owner, verdicts, storeIn(itemsOf(storage)).anchors);
+  const setItem = storage.setItem.bind(storage);
+  storage.setItem = () => assert.fail("the quota is exceeded");
+  const [first, later] = [screen().get(), screen()];
+  storage.setItem = setItem;
+  assert.deepEqual(later.get(), first);
+  later.noteVerdict();
+  later.acknowledge();
+  assert.notDeepEqual(screen().get(), first);
 });
 
 test("a person who sees each verdict locks the account with one wrong password", async () => {

@@ -3,7 +3,7 @@
 //! It has the anchor's 32 bytes, and then 8 that mark the latest try to have read it. Nothing here takes a lock, since
 //! a process that is paused would keep it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -19,12 +19,20 @@ const ANCHOR_BYTES: usize = 32;
 /// There is none if it could not be written.
 type Mark = Option<[u8; 8]>;
 
-/// The tries whose verdicts one client's accounts have given to the app, which then dropped them unacknowledged.
+/// What one client's accounts remember for each other.
 #[derive(Clone, Default)]
-pub struct Verdicts(Arc<Mutex<HashMap<PathBuf, Mark>>>);
+pub struct Verdicts(Arc<Mutex<Remembered>>);
+
+#[derive(Default)]
+struct Remembered {
+    /// The tries whose verdicts they have given to the app, which then dropped them.
+    unacknowledged: HashMap<PathBuf, Mark>,
+    /// The anchors that have gone out as zeros, since no file could be made.
+    unstored: HashSet<PathBuf>,
+}
 
 impl Verdicts {
-    fn lock(&self) -> MutexGuard<'_, HashMap<PathBuf, Mark>> {
+    fn lock(&self) -> MutexGuard<'_, Remembered> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -53,9 +61,12 @@ impl AnchorFile {
         if file.metadata()?.len() >= ANCHOR_BYTES as u64 {
             return Ok(());
         }
+        let anchor = match self.verdicts.lock().unstored.contains(&self.path) {
+            true => [0; ANCHOR_BYTES],
+            false => rand::random(),
+        };
         // A hole needs no room, and keeps the anchor at zero once there is some.
-        (file.write_all(&rand::random::<[u8; ANCHOR_BYTES]>()))
-            .or_else(|_| file.set_len(ANCHOR_BYTES as u64))?;
+        (file.write_all(&anchor)).or_else(|_| file.set_len(ANCHOR_BYTES as u64))?;
         file.sync_all()
     }
 
@@ -81,11 +92,14 @@ impl AnchorFile {
 impl AnchorStore for AnchorFile {
     fn get(&mut self) -> [u8; ANCHOR_BYTES] {
         // The app has outlived that verdict, so this is as good as the next call of the same account.
-        let unacknowledged = self.verdicts.lock().remove(&self.path);
+        let unacknowledged = self.verdicts.lock().unacknowledged.remove(&self.path);
         self.remove_unless_used_since(unacknowledged);
         self.make().ok();
         self.latest = Some(self.mark(rand::random()).ok());
-        self.read(0).unwrap_or_default()
+        self.read(0).unwrap_or_else(|_| {
+            self.verdicts.lock().unstored.insert(self.path.clone());
+            [0; _]
+        })
     }
 
     fn release(&mut self) {
@@ -95,10 +109,35 @@ impl AnchorStore for AnchorFile {
 
     fn leave(&mut self) {
         let latest = self.latest.take().map(|mark| (self.path.clone(), mark));
-        self.verdicts.lock().extend(latest);
+        self.verdicts.lock().unacknowledged.extend(latest);
     }
 
     fn remove(&mut self) {
+        self.verdicts.lock().unstored.remove(&self.path);
         fs::remove_file(&self.path).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hushvault_protocol::{AccountId, FleetId};
+
+    use super::*;
+
+    #[test]
+    fn an_anchor_that_could_not_be_stored_stays_the_same_until_its_verdict_is_seen() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, verdicts) = (scratch.path().join("receipts"), Verdicts::default());
+        let binding = Binding {
+            fleet: FleetId([1; _]),
+            account: AccountId::new("ana").unwrap(),
+        };
+        let screen = || AnchorFile::new(&folder, &binding, verdicts.clone());
+        fs::write(&folder, "no folder can be made here").unwrap();
+        let (first, mut later) = (screen().get(), screen());
+        fs::remove_file(&folder).unwrap();
+        assert_eq!(later.get(), first);
+        later.release();
+        assert_ne!(screen().get(), first);
     }
 }
