@@ -404,7 +404,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A reset with another key could lose every race](other-key-loses-every-race.md)
 - [Strangers spend the allowance for good](spent-allowance.md)
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)
-- [One wrong try is charged by every lane](charged-five-times.md) \*
+- [One wrong try is charged by every lane](charged-five-times.md)
 - [Guessing outruns the refills](guessing-outruns-the-refills.md) \*
 - [Accounts with wrong guesses were refused for an hour after the guessing had ended](reserve-outlasts-the-attack.md)
 - [A few accounts spend everyone's extra writes](extra-writes.md)

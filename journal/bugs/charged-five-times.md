@@ -19,12 +19,20 @@ Another found the insider's test stricter than before. Its wait has one more con
 
 ## Tags bring it back
 
-**Open.** An independent review found this bug.
+An independent review found this bug.
 
-**How it shows.** A caller sends one wrong password to every lane at once, each time with a new share and all from [one anchor](../one-anchor.md). That is one guess of the account's, and five of the allowance's. So an account can again take 40, and the allowance can be spent on purpose with a quarter as many accounts. No count is wrong, and nobody guesses faster.
+**How it showed.** A caller sends one wrong password to every lane at once, each time with a new share and all from [one anchor](../one-anchor.md). That is one guess of the account's, and five of the allowance's. So an account can again take 40, and the allowance can be spent on purpose with a quarter as many accounts. No count is wrong, and nobody guesses faster.
 
 **Cause.** The refund goes by the tallies' ids. A hold that is tallied by its tag has an id that no tally has.
 
-**Why it is not mended.** A box could propose a refund for each such hold that it pardons, replaces or forgets. But a refund names only an id, and a host can have it commit again. The same share can then be sent with another offset, get a tally of its own, and lose that charge too. That would make lockouts cheaper, which is worse. It takes a refund that names the tag, and charges that are kept by it.
+**Fix.** A box proposes a refund for such a hold just before whatever may end it: the next attempt, a copy, or the lane's forgetting. A lockout drops the tags, but any hold without a tally is then a repeat. The first version missed that, and left a charge. The refund names the tag, and does nothing unless the lane still holds that very try. A hold can come back only by being charged again, so a refund that a host has commit twice takes no other charge.
 
-**Test.** `a_typo_that_every_lane_holds_at_once_stays_charged_to_the_allowance_once` in `crates/kernel/src/calls/requests/tests/retyping.rs`, which is expected to fail.
+| option, on paper | why not |
+|---|---|
+| A refund that names only the id | The same share can come again with another offset, get a tally of its own, and lose that charge to the old refund. |
+| Keep charges by their tag | One share with five offsets is then charged five times. |
+| Keep them by both | One hold can match one tally by its id and another by its tag, and be refunded twice. |
+
+**Cost.** One new command, in format 7. A host that drops it leaves the repeat charged.
+
+**Tests.** `a_typo_that_every_lane_holds_at_once_stays_charged_to_the_allowance_once`, which was expected to fail, and the one after it, in `crates/kernel/src/calls/requests/tests/retyping.rs`.

@@ -354,7 +354,9 @@ fn apply(
             let at_stake = at_stake.map(|account| (account, ledger.head_of(account).in_force()));
             let erases = matches!(change, Some((.., Successor::Nothing { .. })));
             let named = match &command {
-                Command::Refund(refund) => charged.get(&refund.of()),
+                Command::Refund(refund) | Command::TaggedRefund(refund, _) => {
+                    charged.get(&refund.of())
+                }
                 _ => None,
             };
             let refunded = ledger.standing.totals.refunded;

@@ -6,8 +6,10 @@
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use super::command::Refund;
+use super::command::{Command, Refund};
+use super::head::Head;
 use super::lanes::LaneChange;
+use super::tallies::{Guess, Tag};
 use super::{Committed, Ledger};
 use crate::base::tuning::CHARGES_PER_GENERATION;
 use crate::governance::budget::Budget;
@@ -151,8 +153,13 @@ impl Ledger {
     }
 
     /// Only what this lane charged, and only once, or right tries on his own account would pay for an insider's guesses.
-    pub(super) fn refund(&mut self, refund: Committed<Refund>) {
+    ///
+    /// One share can come again with another tag, and be a guess of its own. A repeat's refund must not take that charge.
+    pub(super) fn refund(&mut self, refund: Committed<Refund>, tag: Option<Tag>) {
         let (account, id) = refund.of();
+        if tag.is_some() && self.lane_view(account).held != Some(Guess { id, tag }) {
+            return;
+        }
         let key = key_of(account, id);
         if self.is_refundable(account, id)
             && let Some(generation) = self.generation_of(key)
@@ -164,6 +171,17 @@ impl Ledger {
                 stands: false,
             });
         }
+    }
+
+    /// For the try that this lane holds, if only its tag is tallied. Another try has that tally, and keeps its charge.
+    pub(crate) fn refund_of_a_repeat(&self, head: &Head) -> Option<Command> {
+        let (account, held) = (head.account, self.lane_view(head.account).held?);
+        let is_a_repeat = !head.tallies.lacks(held) && !head.tallies.has(held.id);
+        let tag = (held.tag).filter(|_| is_a_repeat && self.is_refundable(account, held.id))?;
+        Some(Command::TaggedRefund(
+            Refund::of_a_retry(account, held.id),
+            tag,
+        ))
     }
 
     /// The number makes a copy, or one that a host has held back, worth nothing.

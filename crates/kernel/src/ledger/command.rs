@@ -68,6 +68,8 @@ pub(crate) enum Command {
     TaggedTally(Tally, Tag),
     TaggedCopy(HoldCopy, [Option<Tag>; 2]),
     TaggedForget(Box<Forget>, Vec<Option<Tag>>),
+    /// It does nothing unless the lane holds that try, with this tag.
+    TaggedRefund(Refund, Tag),
 }
 
 impl Command {
@@ -98,7 +100,7 @@ impl Command {
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
             Self::Forget(_) | Self::EndGeneration(_) | Self::Sweep(_) => false,
             Self::Recall(_) | Self::Takeover(_) | Self::RefillDeletions(_) => false,
-            Self::Relocked(_) => false,
+            Self::Relocked(_) | Self::TaggedRefund(..) => false,
             Self::TaggedTally(..) | Self::TaggedCopy(..) | Self::TaggedForget(..) => false,
         }
     }

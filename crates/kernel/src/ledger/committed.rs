@@ -35,7 +35,7 @@ pub(crate) enum CommittedCommand {
     Fence(Committed<Fence>),
     Settle(Committed<Milestone>),
     Enact(Committed<Box<CharterCommand>>),
-    Refund(Committed<Refund>),
+    Refund(Committed<Refund>, Option<Tag>),
     Delete(Committed<Deletion>),
     Skip(Committed<Milestone>),
     Refill(Committed<u64>),
@@ -83,7 +83,8 @@ impl Committed<Command> {
             Command::Fence(it) => CommittedCommand::Fence(Committed(it)),
             Command::Settle(it) => CommittedCommand::Settle(Committed(it)),
             Command::Enact(it) => CommittedCommand::Enact(Committed(it)),
-            Command::Refund(it) => CommittedCommand::Refund(Committed(it)),
+            Command::Refund(it) => CommittedCommand::Refund(Committed(it), None),
+            Command::TaggedRefund(it, tag) => CommittedCommand::Refund(Committed(it), Some(tag)),
             Command::Delete(it) | Command::DeleteIn(_, it) => {
                 CommittedCommand::Delete(Committed(it))
             }

@@ -220,7 +220,7 @@ impl Ledger {
             CommittedCommand::Relocked(it) => self.relocked(it),
             CommittedCommand::Recall(it) => self.recall(it),
             CommittedCommand::Takeover(it) => self.take_over(it),
-            CommittedCommand::Refund(it) => self.refund(it),
+            CommittedCommand::Refund(it, tag) => self.refund(it, tag),
             CommittedCommand::EndGeneration(number) => self.end_generation(number),
             CommittedCommand::Close(it) => {
                 // Nothing is kept of the old head.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use self::relocking::Relocking;
 pub(super) use self::relocking::{fence_a_lockout, may_lack_locks, relock_late};
 use super::lanes::{report_fence, settle, views};
-use super::tallying::{shut, tally};
+use super::tallying::{refund_a_repeat, shut, tally};
 use crate::base::LOGS;
 use crate::base::tuning::{
     LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, MIN_LOOKED_AT, ORPHAN_TICKS, RETRY_TICKS,
@@ -221,6 +221,7 @@ impl Lane {
 fn finish(cx: &Context, logs: &mut Logs, lane: usize, head: &Head) -> bool {
     let views = views(logs, head.account);
     let mut is_finished = !refund_retries(cx, logs, lane, head);
+    is_finished &= !refund_a_repeat(cx, &mut logs[lane], head);
     // It takes no tally, and whoever has seen that proposes no attempt.
     if head.in_force() == Err(NoRecord::Locked) {
         return fence_a_lockout(cx, logs, head).is_none() && is_finished;

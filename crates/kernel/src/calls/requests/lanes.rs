@@ -9,7 +9,7 @@ use std::time::Duration;
 use hushvault_protocol::Version;
 use hushvault_protocol::pace::QuickSites;
 
-use super::tallying::{tally, unblock};
+use super::tallying::{refund_a_repeat, tally, unblock};
 use crate::base::tuning::LATE_TICKS;
 use crate::base::{LOGS, RequestId};
 use crate::consensus::context::Context;
@@ -58,6 +58,7 @@ pub(crate) fn place(
             attempt.version = head.version_in_lanes(&attempt);
             attempt.pardon = pardon;
             head.mark_repeats(&mut attempt, oldest_format(logs));
+            refund_a_repeat(cx, &mut logs[lane], head);
             let is_distant = logs[lane].consensus.reach(cx) >= Reach::LedElsewhere;
             let proposer = &mut logs[lane].proposer;
             proposer.totals.attempts += 1;

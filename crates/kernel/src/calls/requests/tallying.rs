@@ -9,7 +9,7 @@ use super::lanes::{distance, pardon, untallied_hold, views};
 use crate::base::LOGS;
 use crate::consensus::context::Context;
 use crate::consensus::raft::Reach;
-use crate::consensus::replica::Logs;
+use crate::consensus::replica::{Logs, Replica};
 use crate::governance::keys::TryId;
 use crate::ledger::command::{Command, Tally};
 use crate::ledger::head::Head;
@@ -55,6 +55,12 @@ pub(super) fn tally(cx: &Context, logs: &mut Logs, lane: usize, head: &Head, hel
     true
 }
 
+/// Comes before whatever may end the lane's hold, since nothing else shows whose charge that is. Says whether it was due.
+pub(super) fn refund_a_repeat(cx: &Context, lane: &mut Replica, head: &Head) -> bool {
+    let refund = lane.ledger.refund_of_a_repeat(head);
+    (refund.map(|it| lane.proposer.commit(cx, None, it))).is_some()
+}
+
 /// Sends a copy to the lane that this box's tally will name, so that it is shut by the time of the answer. If home
 /// names another after all, the copy is pardoned like any retry.
 ///
@@ -67,6 +73,7 @@ pub(super) fn copy_ahead(cx: &Context, logs: &mut Logs, head: &Head, id: TryId) 
         if let Some((_, held)) = untallied_hold(logs, head, id)
             && over.is_none_or(|over| tallies.has(over))
         {
+            refund_a_repeat(cx, &mut logs[named], head);
             let copy = Command::hold_copy(account, held, over);
             logs[named].proposer.commit(cx, None, copy);
             // Or another box's batch would tell that lane of the hold first, and let the answer overtake the copy.
@@ -127,6 +134,7 @@ pub(super) fn shut(cx: &Context, logs: &mut Logs, head: &Head) {
         // A lane that holds a later try waits only for this box to pass its floor.
         let is_needed = over.is_none_or(|over| head.tallies.is_before(over, naming));
         if !over.is_some_and(|over| tally(cx, logs, lane, head, over)) && is_needed {
+            refund_a_repeat(cx, &mut logs[lane], head);
             let copy = Command::hold_copy(account, naming, over);
             logs[lane].proposer.commit(cx, None, copy);
         }

@@ -41,6 +41,11 @@ impl Bench {
         open.map(hold).collect()
     }
 
+    fn allowance_spent(&self) -> u64 {
+        let spent = |log: &Replica| log.ledger.standing.totals.spent[Budget::Allowance as usize];
+        self.logs.iter().map(spent).sum()
+    }
+
     fn says(&mut self, operation: Operation) -> String {
         match self.serve(operation) {
             Decision::Answer(answer) => format!("{answer:?}"),
@@ -76,17 +81,50 @@ fn a_typo_that_every_lane_holds_at_once_is_one_guess_and_leaves_all_the_others()
     }
 }
 
-/// See `journal/bugs/charged-five-times.md`.
+/// See `journal/bugs/charged-five-times.md`. Each hold is forgotten, or else replaced by the next typo or by a copy.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_typo_that_every_lane_holds_at_once_stays_charged_to_the_allowance_once() {
+    for (typos, later) in (0..9).flat_map(|it| [(it, 0), (it, 10 - it - 1)]) {
+        let mut bench = Bench::with_tags_after(typos);
+        let first = bench.hold_one_typo_everywhere()[0];
+        bench.serve(typing(first, 50));
+        (0..later).for_each(|number| drop(bench.serve(typing(20 + number, 20 + number))));
+        bench.tidy_up();
+        let guesses = typos + 1 + later;
+        assert_eq!(bench.head().guesses_left(), 10 - guesses);
+        assert_eq!(
+            bench.allowance_spent(),
+            u64::from(guesses),
+            "{typos} and {later}"
+        );
+    }
+}
+
+#[test]
+fn a_repeats_refund_that_commits_again_takes_no_charge_of_a_guess() {
     let mut bench = Bench::with_tags_after(0);
-    bench.hold_one_typo_everywhere();
+    let numbers = bench.hold_one_typo_everywhere();
+    bench.serve(typing(numbers[0], 50));
+    let head = bench.head();
+    let refund_in = |bench: &Bench, lane: usize| bench.logs[lane].ledger.refund_of_a_repeat(&head);
+    let lane = (0..LOGS)
+        .rfind(|it| refund_in(&bench, *it).is_some())
+        .unwrap();
+    let [refund, again] = [(); 2].map(|()| refund_in(&bench, lane).unwrap());
+    bench.commit_alone(lane, refund);
+    let mut other = attempt(numbers[lane], 51);
+    let views = bench
+        .logs
+        .each_ref()
+        .map(|it| it.ledger.lane_view(account()));
+    other.pardon = head.pardon(lane, |it| views[it]).unwrap();
+    bench.commit_alone(lane, Command::Attempt(other));
+    bench.commit_alone(lane, again);
     bench.tidy_up();
-    assert_eq!(bench.head().guesses_left(), 9);
-    let spent = |log: &Replica| log.ledger.standing.totals.spent[Budget::Allowance as usize];
-    let spent: u64 = bench.logs.iter().map(spent).sum();
-    assert_eq!(spent, 1, "known issue");
+    assert_eq!(
+        (bench.head().guesses_left(), bench.allowance_spent()),
+        (8, 2)
+    );
 }
 
 #[test]
