@@ -49,6 +49,7 @@ fn leaves_nothing(vectors: &dyn Arithmetic) {
         y,
         before: y,
         after: y,
+        offset: y,
         x: M.encoding,
         l: N.encoding,
     };

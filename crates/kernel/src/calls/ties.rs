@@ -1,7 +1,7 @@
 //! What ties a try to earlier ones. Whether any had the same password is left to the rule, after the commit.
 
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::exchange::{Offset, Share};
+use hushvault_protocol::exchange::{Offset, Proof, Share};
 use hushvault_protocol::wire::{Finish, Link, MAX_MEMOS, Ties};
 
 use super::ticket::{Opened, Ticket};
@@ -9,7 +9,13 @@ use crate::governance::keys::Keys;
 use crate::ledger::rule::{Attempt, Forerunner};
 
 /// A typing covers the verifier as well as the version, since a rollback gives one version to two records.
-pub(super) fn tie(keys: &Keys, attempt: &mut Attempt, own: (&Opened, &Share), ties: &Ties) {
+pub(super) fn tie(
+    keys: &Keys,
+    attempt: &mut Attempt,
+    own: (&Opened, &Share),
+    ties: &Ties,
+    anchored: Option<Proof>,
+) {
     let account = attempt.account;
     let typing = |(opened, share): (&Opened, &Share), offset: &Offset| {
         let typing = opened.exchange.typing(share, offset).ok()?;
@@ -33,7 +39,9 @@ pub(super) fn tie(keys: &Keys, attempt: &mut Attempt, own: (&Opened, &Share), ti
     };
     match ties {
         Ties::None => {}
-        Ties::Anchor(offset) => attempt.anchor(typing(own, offset)),
+        Ties::Anchor(_) => {
+            attempt.anchor(anchored.map(|it| keys.typing(account, own.0.version, &it)))
+        }
         Ties::Memos(links) => {
             let memos = (0..).zip(links).take(MAX_MEMOS);
             attempt.forerunners = memos.filter_map(forerunner).collect();
