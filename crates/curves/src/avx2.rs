@@ -29,9 +29,10 @@ fn detect() -> Option<Cpu> {
 }
 
 macro_rules! kernel {
-    ($(#[$meta:meta])* $vis:vis fn $name:ident $(<const $n:ident: usize>)? ($cpu:ident: Cpu $($args:tt)*) $($rest:tt)*) => {
-        fearless_simd::kernel!($(#[$meta])* $vis fn $name $(<const $n: usize>)? ($cpu: Avx2 $($args)*) $($rest)*);
+    (#[inline($how:ident)] $(#[$meta:meta])* $vis:vis fn $name:ident $(<const $n:ident: usize>)? ($cpu:ident: Cpu $($args:tt)*) $($rest:tt)*) => {
+        fearless_simd::kernel!(#[inline($how)] $(#[$meta])* $vis fn $name $(<const $n: usize>)? ($cpu: Avx2 $($args)*) $($rest)*);
     };
+    ($($function:tt)*) => { kernel!(#[inline(never)] $($function)*); };
 }
 use kernel;
 

@@ -14,11 +14,12 @@ fn detect() -> Option<Cpu> {
     Level::new().as_avx512()
 }
 
-/// Compiles a function for this processor.
+/// Compiles a function for this processor. Inlined, such functions would pile their frames up beyond the stack that is wiped.
 macro_rules! kernel {
-    ($(#[$meta:meta])* $vis:vis fn $name:ident $(<const $n:ident: usize>)? ($cpu:ident: Cpu $($args:tt)*) $($rest:tt)*) => {
-        fearless_simd::kernel!($(#[$meta])* $vis fn $name $(<const $n: usize>)? ($cpu: Avx512 $($args)*) $($rest)*);
+    (#[inline($how:ident)] $(#[$meta:meta])* $vis:vis fn $name:ident $(<const $n:ident: usize>)? ($cpu:ident: Cpu $($args:tt)*) $($rest:tt)*) => {
+        fearless_simd::kernel!(#[inline($how)] $(#[$meta])* $vis fn $name $(<const $n: usize>)? ($cpu: Avx512 $($args)*) $($rest)*);
     };
+    ($($function:tt)*) => { kernel!(#[inline(never)] $($function)*); };
 }
 use kernel;
 

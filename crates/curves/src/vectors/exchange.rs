@@ -9,16 +9,16 @@ use super::audit::{self, Audited, Flaws};
 use super::encoding::{SHARING, decode_edwards, decode_ristretto};
 use super::lone;
 use super::point::{self, Point, add, biased};
-use super::table::{Table, sums, table};
+use super::table::{Table, sums};
 use super::trace::Tag;
 use super::vector::{CELLS, Cpu, kernel};
 use super::words::Words;
 
 /// A fixed point's multiples, and its tag.
-pub struct Base(pub Table, Tag);
+struct Base(Table, Tag);
 
 pub struct Bases {
-    pub g: Base,
+    g: Base,
     m: Base,
     n: Base,
     n_point: Point,
@@ -29,7 +29,7 @@ impl Bases {
     pub fn new(cpu: Cpu) -> (Self, bool) {
         let g = ED25519_BASEPOINT_COMPRESSED.0;
         let [m, n] = [&M, &N].map(|it| decode_ristretto(cpu, &[it.encoding; CELLS]).1);
-        let base = |point, name| Base(table(cpu, point), Tag::of_point(name));
+        let base = |point, name| Base(Table::new(cpu, point), Tag::of_point(name));
         let bases = Self {
             g: base(&decode_edwards(cpu, &g), &g),
             m: base(&m, &M.encoding),

@@ -9,8 +9,8 @@ use hushvault_curves::unchecked_vectors;
 use hushvault_protocol::arithmetic::{Arithmetic, Terms};
 use hushvault_protocol::exchange::{M, N};
 
-/// Four times what the code clears.
-const SEEN: usize = 256 << 10;
+/// Four times the most that the code clears.
+const SEEN: usize = 384 << 10;
 const PAINT: u8 = 0xa5;
 
 #[inline(never)]
@@ -53,7 +53,7 @@ fn leaves_nothing(vectors: &dyn Arithmetic) {
         x: M.encoding,
         l: N.encoding,
     };
-    for calls in [1, 4, 9] {
+    for calls in [1, 2, 4, 5, 9, 33] {
         let (points, scalars) = (vec![[9; 32]; calls], vec![[y, y]; calls]);
         let terms = vec![terms.clone(); calls];
         let operations: [&dyn Fn(); 3] = [
