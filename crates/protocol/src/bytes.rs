@@ -52,6 +52,23 @@ macro_rules! secret_bytes {
     };
 }
 
+/// Secret bytes, which must not grow. `Zeroizing` would wipe them one at a time, and that takes longer than decrypting them.
+pub struct Wiped(pub Vec<u8>);
+
+impl Drop for Wiped {
+    fn drop(&mut self) {
+        self.0.fill(0);
+        zeroize::optimization_barrier(&self.0[..]);
+    }
+}
+
+impl std::ops::Deref for Wiped {
+    type Target = Vec<u8>;
+    fn deref(&self) -> &Vec<u8> {
+        &self.0
+    }
+}
+
 /// The length of a value in the binary format.
 pub fn encoded_size(value: &impl serde::Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("our own types always serialize")

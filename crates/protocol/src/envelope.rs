@@ -11,16 +11,14 @@
 //!
 //! The phone's side is in `hushvault-edge`. It takes every label and the padding from here.
 
-use hpke::aead::AesGcm256;
-use hpke::kdf::HkdfSha256;
-use hpke::{HpkeError, Kem, OpModeR, Serializable};
+use hpke::HpkeError;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::arithmetic::{Arithmetic, Library, only};
 use crate::bytes::encoded_size;
-use crate::kem::{self, ExpandedXWing};
+use crate::kem::{self, Info};
 use crate::pepper::PepperCheck;
 use crate::symmetric::{Key, Root, TAG};
 use crate::wire::{Answer, Finish, Open};
@@ -199,7 +197,7 @@ pub struct Unsealed<T> {
 
 /// The fleet's side of every envelope. Only boxes have it.
 pub struct Unsealer {
-    fleet: FleetId,
+    opens: Info,
     key: kem::PrivateKey,
     tickets: Zeroizing<[u8; 32]>,
 }
@@ -208,14 +206,14 @@ impl Unsealer {
     /// `seed` is an X-Wing private key. `tickets` is a secret of this fleet alone, so no other's tickets open.
     pub fn new(fleet: FleetId, seed: &[u8; 32], tickets: Zeroizing<[u8; 32]>) -> Self {
         Self {
-            fleet,
+            opens: Info::new(&open_info(&fleet)),
             key: kem::PrivateKey::expand(seed),
             tickets,
         }
     }
 
     pub fn public_key(&self) -> FleetKey {
-        FleetKey(ExpandedXWing::sk_to_pk(&self.key).to_bytes().into())
+        FleetKey(self.key.public_key())
     }
 
     /// An envelope that does not open gets `None`, and makes no difference to the others.
@@ -225,11 +223,11 @@ impl Unsealer {
         envelopes: &[OpenEnvelope],
     ) -> impl Iterator<Item = Option<Unsealed<Open>>> {
         let ciphertexts = envelopes.iter().map(|envelope| envelope.encapsulated);
-        (self.key.receive_all(arithmetic, ciphertexts).zip(envelopes)).map(
-            |(received, envelope)| {
-                self.decrypt(&received.ok()?, &open_info(&self.fleet), envelope.sealed)
-            },
-        )
+        (self
+            .key
+            .decapsulate_all(arithmetic, ciphertexts)
+            .zip(envelopes))
+        .map(|(shared, envelope)| decrypt(&self.opens, &*shared?, envelope.sealed))
     }
 
     /// One call by the [`Library`], for tools and tests.
@@ -245,28 +243,11 @@ impl Unsealer {
         letter: &[u8],
     ) -> Option<T> {
         let (encapsulated, sealed) = letter.split_first_chunk()?;
-        let received = only(self.key.receive_all(arithmetic, [encapsulated].into_iter()));
-        self.decrypt(&received.ok()?, info, sealed)?.message
-    }
-
-    fn decrypt<T: DeserializeOwned>(
-        &self,
-        received: &kem::Received,
-        info: &[u8],
-        sealed: &[u8],
-    ) -> Option<Unsealed<T>> {
-        let mut context = hpke::setup_receiver::<AesGcm256, HkdfSha256, ExpandedXWing>(
-            &OpModeR::Base,
-            &self.key,
-            received,
-            info,
-        )
-        .ok()?;
-        let plain = Zeroizing::new(context.open(sealed, &[]).ok()?);
-        Some(Unsealed {
-            message: unpadded(&plain),
-            answers: AnswerKey::exported(|label, key| context.export(label, key)),
-        })
+        let shared = only(
+            self.key
+                .decapsulate_all(arithmetic, [encapsulated].into_iter()),
+        )?;
+        decrypt(&Info::new(info), &shared, sealed)?.message
     }
 
     /// Seals what the box would otherwise have to remember. `key` must be new, and follow from the contents.
@@ -296,6 +277,18 @@ impl Unsealer {
         let message = unpadded(&key.open_copy(envelope.ticket, envelope.sealed)?);
         Some((contents, Unsealed { message, answers }))
     }
+}
+
+fn decrypt<T: DeserializeOwned>(
+    info: &Info,
+    shared: &[u8; 32],
+    sealed: &[u8],
+) -> Option<Unsealed<T>> {
+    let (plain, exported) = info.open(shared, sealed, ANSWERS)?;
+    Some(Unsealed {
+        message: unpadded(&plain),
+        answers: AnswerKey(exported),
+    })
 }
 
 /// A ticket ends with one byte in the clear. With another it does not open.
@@ -338,5 +331,5 @@ pub fn padded(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
 
 fn unpadded<T: DeserializeOwned>(plain: &[u8]) -> Option<T> {
     let (value, padding) = postcard::take_from_bytes(plain).ok()?;
-    padding.iter().all(|byte| *byte == 0).then_some(value)
+    (padding.iter().fold(0, |all, byte| all | byte) == 0).then_some(value)
 }

@@ -6,6 +6,8 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
+use crate::bytes::Wiped;
+
 pub const TAG: usize = 16;
 
 /// The library's own alias also expands the keys for decrypting blocks, which this mode never does.
@@ -30,10 +32,19 @@ impl Root {
         Self(Hkdf::new(Some(salt), secret))
     }
 
+    /// For what has been extracted already.
+    pub(crate) fn of_key(key: &[u8; 32]) -> Self {
+        Self(Hkdf::from_prk(key).expect("it is as long as a hash"))
+    }
+
     pub fn expand<const N: usize>(&self, label: &[u8]) -> Zeroizing<[u8; N]> {
+        self.expand_parts(&[label])
+    }
+
+    pub(crate) fn expand_parts<const N: usize>(&self, label: &[&[u8]]) -> Zeroizing<[u8; N]> {
         let mut bytes = Zeroizing::new([0; N]);
         self.0
-            .expand(label, &mut *bytes)
+            .expand_multi_info(label, &mut *bytes)
             .expect("HKDF gives up to 8,160 bytes");
         bytes
     }
@@ -68,10 +79,10 @@ impl Key {
         room.copy_from_slice(&tag.expect("the text is short"));
     }
 
-    pub fn open_copy(&self, associated: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    pub fn open_copy(&self, associated: &[u8], sealed: &[u8]) -> Option<Wiped> {
         let (text, tag) = sealed.split_last_chunk::<TAG>()?;
-        let mut plain = Zeroizing::new(text.to_vec());
-        let buffer = plain.as_mut_slice().into();
+        let mut plain = Wiped(text.to_vec());
+        let buffer = plain.0.as_mut_slice().into();
         self.cipher()
             .decrypt_inout_detached(&Nonce::default(), associated, buffer, tag.into())
             .ok()?;
