@@ -38,4 +38,4 @@ The audit cost about 5 µs a try there, and the vectors saved 130. The library h
 
 - A fault after the audit, or in the scalars before it, is as unseen as with the library.
 - A fault harms some values and spares others, and the fallback is visible. So someone who can make a processor fail at a chosen instruction learns a bit of a value, once for each start of a box.
-  That is [a physical attack](../docs/promises.md#who-is-trusted-and-for-what) on a host that holds all the secrets.
+  Like [its power draw](the-identity-point.md), only hardware can hide that.

@@ -64,7 +64,7 @@ impl Line {
     ) -> Step {
         let again = (stored.account, operation.clone());
         let (mut request, receipt) = Request::new(stored, operation);
-        request.opening = Some(self.opening.into());
+        request.opening = Some(self.opening.clone());
         (request.grant, request.funds) = (self.grant, self.funds);
         (request.goes_first, request.has_waited) = (self.goes_first, self.has_waited);
         let asked = Asked {

@@ -24,6 +24,7 @@ use std::time::SystemTime;
 use hushvault_curves::arithmetic;
 use hushvault_protocol::AccountId;
 use hushvault_protocol::arithmetic::only;
+use hushvault_protocol::bytes::Wiped;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::token::{Bearer, Denial, IssuerKey, Issuers};
@@ -53,6 +54,9 @@ pub struct Circumstances<'a> {
     pub issuers: &'a Issuers,
     pub shelf: &'a Arc<Shelf>,
 }
+
+/// With what a whole batch shares.
+type At<'a> = (Circumstances<'a>, ticket::ShortOpening);
 
 /// How a call ends.
 pub struct Ending {
@@ -116,7 +120,7 @@ struct Line {
     /// How often it has read its account.
     reads: u8,
     answers: AnswerKey,
-    opening: OpeningId,
+    opening: Arc<OpeningId>,
     /// If the call counts on its token or ticket.
     grant: Option<Grant>,
     funds: Funds,
@@ -147,11 +151,13 @@ impl Call {
         calls: &[&[u8]],
         entropy: [u8; 32],
     ) -> Vec<Result<Self, Ending>> {
-        let mut opens = unseal_opens(keys, circumstances, calls).into_iter();
+        let at = (circumstances, circumstances.opening.short(keys));
+        let opening = Arc::new(circumstances.opening);
+        let mut opens = unseal_opens(keys, at, calls).into_iter();
         let unseal = |(place, bytes): (usize, &&[u8])| {
             let unsealed = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
                 Envelope::Open(_) => opens.next().expect("each open has a result"),
-                Envelope::Finish(envelope) => unseal_finish(keys, circumstances, envelope),
+                Envelope::Finish(envelope) => unseal_finish(keys, at, envelope),
             };
             let Unsealed { message, answers } = unsealed.ok_or(Hint::Unreadable)?;
             let digest: [u8; 32] = Sha256::digest(bytes).into();
@@ -160,7 +166,7 @@ impl Call {
                 shelf: circumstances.shelf.clone(),
                 reads: 0,
                 answers,
-                opening: circumstances.opening,
+                opening: opening.clone(),
                 grant: None,
                 funds: Funds::Unstated,
                 goes_first: false,
@@ -233,8 +239,8 @@ impl Call {
 type Opening = Option<Unsealed<Result<Content, Denial>>>;
 
 /// One result for each call that has the shape of an `open`.
-fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> Vec<Opening> {
-    let Circumstances { issuers, now, .. } = circumstances;
+fn unseal_opens(keys: &Keys, at: At, calls: &[&[u8]]) -> Vec<Opening> {
+    let Circumstances { issuers, now, .. } = at.0;
     let envelopes = calls.iter().filter_map(|bytes| match Envelope::of(bytes)? {
         Envelope::Open(envelope) => Some(envelope),
         Envelope::Finish(_) => None,
@@ -246,7 +252,7 @@ fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> V
     let mut bearers = issuers.verify_all(arithmetic(), &tokens, &fleet, now);
     let mut check = |open: &Open| match bearers.next().expect("each token has a verdict") {
         Err(Denial::UnknownKey) => Ok(Content::UnknownIssuer(issuers.keys().collect())),
-        bearer => check_bearer(keys, circumstances, open, bearer?),
+        bearer => check_bearer(keys, at, open, bearer?),
     };
     let checked = opens.iter().map(|opened| {
         opened.as_ref().map(|it| Unsealed {
@@ -257,7 +263,7 @@ fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> V
     checked.collect()
 }
 
-fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnvelope) -> Opening {
+fn unseal_finish(keys: &Keys, at: At, envelope: FinishEnvelope) -> Opening {
     let (ticket, Unsealed { message, answers }) = Ticket::open(keys, envelope)?;
     let message = message.map(|finish| {
         if !ticket.scope.may_finish(&finish) {
@@ -266,7 +272,7 @@ fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnve
         let (finish, ties) = finish.without_ties();
         Ok(Content::Finish {
             ties,
-            current: ticket.is_current(keys, circumstances),
+            current: ticket.is_current(at),
             ticket,
             finish: Box::new(finish),
         })
@@ -274,12 +280,7 @@ fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnve
     Some(Unsealed { message, answers })
 }
 
-fn check_bearer(
-    keys: &Keys,
-    circumstances: Circumstances,
-    open: &Open,
-    bearer: Bearer,
-) -> Result<Content, Denial> {
+fn check_bearer(keys: &Keys, at: At, open: &Open, bearer: Bearer) -> Result<Content, Denial> {
     // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);
@@ -287,7 +288,7 @@ fn check_bearer(
     if !bearer.scope.may_open(open.purpose) {
         return Err(Denial::OutOfScope);
     }
-    let ticket = Ticket::new(keys, circumstances, &bearer);
+    let ticket = Ticket::new(keys, at, &bearer);
     let asked = (bearer.account, open.purpose);
     Ok(Content::Open(ticket, asked, bearer.valid.end))
 }
@@ -315,7 +316,7 @@ impl Line {
     fn random<const N: usize>(&self, purpose: &str, of: &impl Serialize) -> Zeroizing<[u8; N]> {
         let mut bytes = Zeroizing::new([0; N]);
         blake3::Hasher::new_keyed(&self.entropy)
-            .update(&Zeroizing::new(encode(&(purpose, of))))
+            .update(&Wiped(encode(&(purpose, of))))
             .finalize_xof()
             .fill(&mut *bytes);
         bytes

@@ -2,6 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use hushvault_protocol::bytes::{Wiped, encoded_size};
 use hushvault_protocol::envelope::{self, FinishEnvelope, TICKET_ROOM, TicketKey, Unsealed};
 use hushvault_protocol::exchange::{BoxExchange, WrappedKey};
 use hushvault_protocol::pepper::PepperCheck;
@@ -11,9 +12,8 @@ use hushvault_protocol::token::{Bearer, Fingerprint, IssuerName};
 use hushvault_protocol::wire::{Aim, Finish, Try};
 use hushvault_protocol::{EnrollmentId, Version};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
-use super::Circumstances;
+use super::At;
 use crate::base::tuning::TICKET_LIFETIME;
 use crate::base::{encode, if_there};
 use crate::calls::requests::Grant;
@@ -31,10 +31,13 @@ pub struct OpeningId {
     pub(crate) ballot: Option<OrderId>,
 }
 
+/// An opening as a ticket names it.
+pub(super) type ShortOpening = (u32, Option<[u8; 5]>);
+
 impl OpeningId {
     /// The hash is keyed and the ticket is sealed. So a host, which can choose among many ballots, cannot seek two alike.
-    fn short_ballot(self, keys: &Keys) -> Option<[u8; 5]> {
-        self.ballot.map(|it| keys.short_name(&it.0))
+    pub(super) fn short(self, keys: &Keys) -> ShortOpening {
+        (self.era, self.ballot.map(|it| keys.short_name(&it.0)))
     }
 }
 
@@ -105,14 +108,10 @@ pub(crate) struct Opened {
 }
 
 impl Ticket {
-    pub fn new(
-        keys: &Keys,
-        Circumstances { now, opening, .. }: Circumstances,
-        bearer: &Bearer,
-    ) -> Self {
-        let expiry = seconds(now + TICKET_LIFETIME);
+    pub(super) fn new(keys: &Keys, (at, (era, ballot)): At, bearer: &Bearer) -> Self {
+        let expiry = seconds(at.now + TICKET_LIFETIME);
         Self {
-            era: opening.era,
+            era,
             expiry,
             age: expiry.saturating_sub(bearer.valid.start),
             issuer: bearer.issuer,
@@ -123,12 +122,12 @@ impl Ticket {
             precedence: Precedence::None,
             head: TicketHead::default(),
             funds: Funds::Unstated,
-            ballot: opening.short_ballot(keys),
+            ballot,
         }
     }
 
     pub fn issue(mut self, keys: &Keys, check: Option<PepperCheck>) -> Box<envelope::Ticket> {
-        if Zeroizing::new(encode(&self)).len() > TICKET_ROOM {
+        if encoded_size(&self) > TICKET_ROOM {
             self.head = TicketHead::default();
         }
         keys.envelopes.issue(&self, self.key(keys), check, 0).into()
@@ -136,7 +135,7 @@ impl Ticket {
 
     /// It follows from the ticket's bytes, as far as its format has them.
     fn key(&self, keys: &Keys) -> TicketKey {
-        let contents = Zeroizing::new(encode(self));
+        let contents = Wiped(encode(self));
         let absent = match (self.funds, self.ballot) {
             (_, Some(_)) => 0,
             (Funds::Unstated, None) => 2,
@@ -177,8 +176,8 @@ impl Ticket {
         }
     }
 
-    pub fn is_current(&self, keys: &Keys, at: Circumstances) -> bool {
-        (self.era, self.ballot) == (at.opening.era, at.opening.short_ballot(keys))
+    pub(super) fn is_current(&self, (at, opening): At) -> bool {
+        (self.era, self.ballot) == opening
             && !self.has_expired(at.now)
             && at.issuers.includes(self.issuer)
     }

@@ -79,7 +79,7 @@ pub struct Request {
     pub(crate) operation: Operation,
     pub(crate) receipt: Receipt,
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
-    pub(crate) opening: Option<Box<OpeningId>>,
+    pub(crate) opening: Option<Arc<OpeningId>>,
     pub(crate) grant: Option<Grant>,
     /// As its ticket has them.
     pub(crate) funds: Funds,
