@@ -15,10 +15,10 @@ use super::vector::{CELLS, Cpu, kernel};
 use super::words::Words;
 
 /// A fixed point's multiples, and its tag.
-struct Base(Table, Tag);
+pub struct Base(pub Table, Tag);
 
 pub struct Bases {
-    g: Base,
+    pub g: Base,
     m: Base,
     n: Base,
     n_point: Point,
