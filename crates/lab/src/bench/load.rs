@@ -183,8 +183,12 @@ impl Load<'_> {
                 clock.sleep_until(end as f64);
                 let time = end as f64 - 0.5;
                 meter.read_generator(time);
-                let waits = self.driver.sockets.take_waits();
-                clock.note(time, |second| second.waited_for_sockets += waits);
+                let [waits, datagrams, connections] = self.driver.sockets.take_counts();
+                clock.note(time, |second| {
+                    second.waited_for_sockets += waits;
+                    second.datagrams += datagrams;
+                    second.connections += connections;
+                });
                 // Only a box itself may count its open files.
                 match self.fleet.filter(|_| !workload.soak) {
                     Some(fleet) => fleet

@@ -3,6 +3,7 @@
 //! A run has three steps: [`enroll`], [`load`] and [`audit`]. `docs/benchmarking.md` is the manual.
 
 mod audit;
+mod calm;
 mod chart;
 mod driver;
 mod enroll;

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::audit::Audit;
+use super::calm;
 use super::soak::Soak;
 use super::summary::{ByCall, Summary};
 use super::table::Table;
@@ -49,6 +50,7 @@ pub struct PhaseReport {
     #[serde(flatten)]
     pub recoveries: Figures,
     pub enroll_p99_ms: Option<f64>,
+    pub calm_after_s: Option<usize>,
     pub box_cpu_us_per_try: Option<f64>,
     pub box_cores: f64,
     pub peak_box_memory_bytes: u64,
@@ -120,6 +122,9 @@ pub struct Point {
     pub box_cores: f64,
     pub gateway_cores: f64,
     pub lag_p99_ms: Option<f64>,
+    pub generator_cores: f64,
+    pub datagrams: u64,
+    pub connections: u64,
 }
 
 impl Report {
@@ -149,10 +154,14 @@ impl Report {
             .collect();
         let violations = (checked.is_some() || !violations.is_empty()).then_some(violations);
         let sites = conditions.sites;
+        let calm_ms = calm::bound_ms(&seconds[..workload.phases[0].seconds]);
         let phases = workload.timeline().map(|(span, phase)| {
             let seconds = &seconds[span.clone()];
             let table = Table::new(&workload, &conditions, phase, &span, seconds);
-            PhaseReport::new(phase, span.start, seconds, sites, table)
+            PhaseReport {
+                calm_after_s: calm_ms.and_then(|ms| calm::after_s(seconds, ms)),
+                ..PhaseReport::new(phase, span.start, seconds, sites, table)
+            }
         });
         let phases = phases.collect();
         let series = seconds
@@ -223,6 +232,7 @@ impl PhaseReport {
             served_per_s: rate(all.served),
             recoveries: figures(&Second::all_recoveries),
             enroll_p99_ms: enrollments.p99_ms,
+            calm_after_s: None,
             box_cpu_us_per_try: per_try(all.box_cpu_us),
             box_cores: rate(all.box_cpu_us) / 1e6,
             peak_box_memory_bytes: all.box_memory,
@@ -311,6 +321,9 @@ impl Point {
             box_cores: second.box_cpu_us as f64 / 1e6,
             gateway_cores: second.gateway_cpu_us as f64 / 1e6,
             lag_p99_ms: second.lag.percentile_ms(990),
+            generator_cores: second.generator_cpu_us as f64 / 1e6,
+            datagrams: second.datagrams,
+            connections: second.connections,
         }
     }
 }
@@ -384,6 +397,9 @@ impl PhaseReport {
                 "real phones".into(),
                 format!("p50 {p50}, p99 {p99}; {failed} of {count} failed. The others were lean"),
             ));
+        }
+        if let Some(seconds @ 1..) = self.calm_after_s {
+            remarks.push(("calm".into(), format!("after {seconds} s")));
         }
         if self.returns > 0 {
             remarks.push((

@@ -24,7 +24,14 @@ pub const MOST_PORTS: usize = 24_000;
 #[derive(Clone)]
 pub struct Sockets {
     room: Arc<Semaphore>,
-    waits: Arc<AtomicU64>,
+    counts: Arc<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    waits: AtomicU64,
+    datagrams: AtomicU64,
+    connections: AtomicU64,
 }
 
 /// A socket, which gives its place back when it is dropped.
@@ -37,11 +44,12 @@ impl Sockets {
     pub fn new(most: usize) -> Self {
         Self {
             room: Semaphore::new(most).into(),
-            waits: Arc::default(),
+            counts: Arc::default(),
         }
     }
 
     pub async fn tcp(&self, address: &str) -> io::Result<Counted<TcpStream>> {
+        self.counts.connections.fetch_add(1, Ordering::Relaxed);
         self.open(System::tcp(address)).await
     }
 
@@ -49,9 +57,18 @@ impl Sockets {
         self.open(udp(address)).await
     }
 
-    /// How many have had to wait for a socket since the last call.
-    pub fn take_waits(&self) -> u64 {
-        self.waits.swap(0, Ordering::Relaxed)
+    pub fn count_datagram(&self) {
+        self.counts.datagrams.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Since the last call: how many have had to wait for a socket, the lean phones' datagrams, and the connections.
+    pub fn take_counts(&self) -> [u64; 3] {
+        let Counts {
+            waits,
+            datagrams,
+            connections,
+        } = &*self.counts;
+        [waits, datagrams, connections].map(|count| count.swap(0, Ordering::Relaxed))
     }
 
     async fn open<S>(
@@ -59,7 +76,7 @@ impl Sockets {
         opening: impl Future<Output = io::Result<S>>,
     ) -> io::Result<Counted<S>> {
         if self.room.available_permits() == 0 {
-            self.waits.fetch_add(1, Ordering::Relaxed);
+            self.counts.waits.fetch_add(1, Ordering::Relaxed);
         }
         let place = self.room.clone().acquire_owned().await;
         Ok(Counted {

@@ -109,6 +109,11 @@ pub struct Second {
     pub generator_cpu_us: u64,
     /// Sockets that could not be opened at once, since the generator held as many as it may.
     pub waited_for_sockets: u64,
+    /// What lean phones sent in this second, and the connections that the generator began.
+    #[serde(default)]
+    pub datagrams: u64,
+    #[serde(default)]
+    pub connections: u64,
 }
 
 /// Calls whose waits are reported together.
@@ -252,6 +257,8 @@ impl AddAssign<&Second> for Second {
         self.spent += other.spent;
         self.hostile_connections += other.hostile_connections;
         self.waited_for_sockets += other.waited_for_sockets;
+        self.datagrams += other.datagrams;
+        self.connections += other.connections;
         self.served += other.served;
         self.hostile_achieved += other.hostile_achieved;
         self.hostile_opens += other.hostile_opens;

@@ -30,12 +30,12 @@ const ROOM: usize = 4096;
 #[derive(Clone)]
 pub struct Switchboard {
     shared: Arc<Shared>,
-    sockets: Sockets,
 }
 
 struct Shared {
     socket: UdpSocket,
     state: UdpSocketState,
+    sockets: Sockets,
     inboxes: Mutex<FxHashMap<IpAddr, Inbox>>,
 }
 
@@ -66,10 +66,11 @@ impl Switchboard {
         let shared = Arc::new(Shared {
             socket: UdpSocket::from_std(socket.into())?,
             state,
+            sockets,
             inboxes: Mutex::default(),
         });
         runtime.spawn(shared.clone().listen());
-        Ok(Self { shared, sockets })
+        Ok(Self { shared })
     }
 }
 
@@ -109,7 +110,7 @@ impl Transport for Switchboard {
         static TURN: AtomicU32 = AtomicU32::new(0);
         let to = match route.address.parse() {
             Ok(to @ SocketAddr::V4(_)) if to.ip().is_loopback() => to,
-            _ => return self.sockets.datagrams(route),
+            _ => return self.shared.sockets.datagrams(route),
         };
         let turn = TURN.fetch_add(1, Ordering::Relaxed) % (ADDRESSES.end - ADDRESSES.start);
         let from = Ipv4Addr::from(ADDRESSES.start + turn).into();
@@ -120,7 +121,7 @@ impl Transport for Switchboard {
     }
 
     fn connect(&self, route: Route) -> Pending<Connection> {
-        self.sockets.connect(route)
+        self.shared.sockets.connect(route)
     }
 }
 
@@ -133,7 +134,13 @@ impl Datagrams for Line {
             segment_size: None,
             src_ip: Some(self.from),
         };
-        let Shared { socket, state, .. } = &*self.shared;
+        let Shared {
+            socket,
+            state,
+            sockets,
+            ..
+        } = &*self.shared;
+        sockets.count_datagram();
         match state.try_send(socket.into(), &transmit) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
             _ => Ok(()),
