@@ -152,6 +152,10 @@ impl LocalFleet {
         }
     }
 
+    pub fn is_pinned(&self) -> bool {
+        self.arrangement.is_pinned
+    }
+
     async fn first_death(&self) -> &Server {
         loop {
             if let Some(dead) = self.servers().find(|one| !one.is_alive()) {

@@ -101,6 +101,8 @@ pub struct Driver {
     pub lean: bool,
     /// Tries have anchors, as an app's do. They would cost boxes of release 0.3.0 a round trip that its apps did not.
     pub anchors: bool,
+    /// No server of the fleet shares the generator's cores.
+    pub has_own_cores: bool,
     pub tokens: AccountService,
     /// For `direct` attacks. A generator that makes none may lack the file.
     pub stolen_key: Arc<Result<hushvault_link::handshake::LinkKey>>,

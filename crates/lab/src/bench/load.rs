@@ -78,7 +78,7 @@ impl Load<'_> {
         let aftermath = std::thread::scope(|scope| {
             scope.spawn(|| honest.play(self.runtime));
             scope.spawn(|| hostile.play(hostile_runtime.handle()));
-            scope.spawn(|| self.watch(&clock, &meter));
+            scope.spawn(|| self.watch(&clock, &meter, &honest));
             match self.fleet.zip(script.as_ref()) {
                 Some((fleet, script)) => {
                     Conductor::new(script, fleet, driver, &clock, &meter, self.runtime).play()
@@ -168,7 +168,7 @@ impl Load<'_> {
     }
 
     /// Reads the meters at the end of each second, and moves the progress bar.
-    fn watch(&self, clock: &Clock, meter: &Meter) {
+    fn watch(&self, clock: &Clock, meter: &Meter, honest: &Honest) {
         let Driver {
             workload,
             part,
@@ -186,6 +186,7 @@ impl Load<'_> {
                 let [waits, datagrams, connections] = self.driver.sockets.take_counts();
                 clock.note(time, |second| {
                     second.waited_for_sockets += waits;
+                    second.present = honest.present();
                     second.datagrams += datagrams;
                     second.connections += connections;
                 });

@@ -303,6 +303,7 @@ impl Bench {
             stolen_key: folder.spare_gateway_key().into(),
             history: Recorder::append_to(&histories)?.into(),
             lean: self.lean,
+            has_own_cores: fleet.is_some_and(LocalFleet::is_pinned),
             anchors: knows_anchors(folder)?,
         }))
     }

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::audit::Audit;
-use super::calm;
+use super::calm::Calm;
 use super::soak::Soak;
 use super::summary::{ByCall, Summary};
 use super::table::Table;
@@ -50,7 +50,8 @@ pub struct PhaseReport {
     #[serde(flatten)]
     pub recoveries: Figures,
     pub enroll_p99_ms: Option<f64>,
-    pub calm_after_s: Option<usize>,
+    #[serde(flatten)]
+    pub calm: Calm,
     pub box_cpu_us_per_try: Option<f64>,
     pub box_cores: f64,
     pub peak_box_memory_bytes: u64,
@@ -154,12 +155,12 @@ impl Report {
             .collect();
         let violations = (checked.is_some() || !violations.is_empty()).then_some(violations);
         let sites = conditions.sites;
-        let calm_ms = calm::bound_ms(&seconds[..workload.phases[0].seconds]);
         let phases = workload.timeline().map(|(span, phase)| {
+            let calm = Calm::of(&seconds, workload.phases[0].seconds, span.clone());
             let seconds = &seconds[span.clone()];
             let table = Table::new(&workload, &conditions, phase, &span, seconds);
             PhaseReport {
-                calm_after_s: calm_ms.and_then(|ms| calm::after_s(seconds, ms)),
+                calm,
                 ..PhaseReport::new(phase, span.start, seconds, sites, table)
             }
         });
@@ -232,7 +233,7 @@ impl PhaseReport {
             served_per_s: rate(all.served),
             recoveries: figures(&Second::all_recoveries),
             enroll_p99_ms: enrollments.p99_ms,
-            calm_after_s: None,
+            calm: Calm::default(),
             box_cpu_us_per_try: per_try(all.box_cpu_us),
             box_cores: rate(all.box_cpu_us) / 1e6,
             peak_box_memory_bytes: all.box_memory,
@@ -398,7 +399,7 @@ impl PhaseReport {
                 format!("p50 {p50}, p99 {p99}; {failed} of {count} failed. The others were lean"),
             ));
         }
-        if let Some(seconds @ 1..) = self.calm_after_s {
+        if let Some(seconds @ 1..) = self.calm.calm_after_s {
             remarks.push(("calm".into(), format!("after {seconds} s")));
         }
         if self.returns > 0 {

@@ -109,6 +109,9 @@ pub struct Second {
     pub generator_cpu_us: u64,
     /// Sockets that could not be opened at once, since the generator held as many as it may.
     pub waited_for_sockets: u64,
+    /// The people who are waiting, or will come again, at the end of this second.
+    #[serde(default)]
+    pub present: u64,
     /// What lean phones sent in this second, and the connections that the generator began.
     #[serde(default)]
     pub datagrams: u64,
@@ -257,6 +260,7 @@ impl AddAssign<&Second> for Second {
         self.spent += other.spent;
         self.hostile_connections += other.hostile_connections;
         self.waited_for_sockets += other.waited_for_sockets;
+        self.present += other.present;
         self.datagrams += other.datagrams;
         self.connections += other.connections;
         self.served += other.served;

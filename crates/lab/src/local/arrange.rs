@@ -123,6 +123,7 @@ pub struct Arrangement {
     pub relay: Option<Relay>,
     /// Every link goes through the relay, and not only those that it delays.
     pub cuttable: bool,
+    pub is_pinned: bool,
     /// How many boxes shared the cores at the start. All that run together must tick alike.
     crowd: usize,
     leases: Vec<Lease>,
@@ -182,6 +183,7 @@ impl Arrangement {
             layout,
             relay,
             cuttable: options.cuttable,
+            is_pinned: options.pins.is_some(),
             leases,
         })
     }

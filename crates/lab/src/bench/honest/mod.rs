@@ -196,6 +196,10 @@ impl Honest {
         runtime.block_on(self.present.closed());
     }
 
+    pub fn present(&self) -> u64 {
+        self.present.receiver_count() as u64
+    }
+
     pub fn newcomers(&self) -> u64 {
         self.newcomers.load(Ordering::Relaxed)
     }

@@ -85,8 +85,8 @@ impl Lean {
             Way::Https => 3.0 * phase.tries(),
         };
         let most = workload.phases.iter().map(work).fold(0.0, f64::max);
-        let runtimes = (0..machine::cores())
-            .map(|_| in_rounds())
+        let runtimes = (machine::allowed_cores()?.into_iter().take(machine::cores()))
+            .map(|core| in_rounds(driver.has_own_cores.then_some(core)))
             .collect::<Result<Vec<_>>>()?;
         let thread = |runtime: &Runtime| {
             let switchboard = Switchboard::start(runtime.handle(), driver.sockets.clone())
@@ -136,8 +136,11 @@ fn visits(workload: &Workload, part: Part, sites: usize) -> f64 {
 }
 
 /// One thread, which sleeps for a [`ROUND`] whenever it has run out of work.
-fn in_rounds() -> Result<Runtime> {
+///
+/// Left to the system, two such threads can share one core for seconds after a load has risen.
+fn in_rounds(core: Option<usize>) -> Result<Runtime> {
     Ok(Builder::new_multi_thread()
+        .on_thread_start(move || _ = core.map(|core| machine::confine_to(&[core])))
         .worker_threads(1)
         .thread_name("lean")
         .on_thread_park(|| std::thread::sleep(ROUND))

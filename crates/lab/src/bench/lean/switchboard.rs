@@ -36,7 +36,7 @@ struct Shared {
     socket: UdpSocket,
     state: UdpSocketState,
     sockets: Sockets,
-    inboxes: Mutex<FxHashMap<IpAddr, Inbox>>,
+    inboxes: Mutex<FxHashMap<IpAddr, Arc<Mutex<Inbox>>>>,
 }
 
 #[derive(Default)]
@@ -48,6 +48,8 @@ struct Inbox {
 /// What one phone takes for its socket to one gateway.
 struct Line {
     shared: Arc<Shared>,
+    /// A phone looks here at each of its events. In an overload the table of all is far larger than the cache.
+    inbox: Arc<Mutex<Inbox>>,
     from: IpAddr,
     to: SocketAddr,
 }
@@ -94,9 +96,10 @@ impl Shared {
     }
 
     fn deliver(&self, metas: &[RecvMeta], buffers: &[IoSliceMut]) {
-        let mut inboxes = lock(&self.inboxes);
+        let inboxes = lock(&self.inboxes);
         for (meta, buffer) in metas.iter().zip(buffers) {
-            if let Some(inbox) = meta.dst_ip.and_then(|phone| inboxes.get_mut(&phone)) {
+            if let Some(inbox) = meta.dst_ip.and_then(|phone| inboxes.get(&phone)) {
+                let mut inbox = lock(inbox);
                 let datagrams = buffer[..meta.len.min(ROOM)].chunks(meta.stride.max(1));
                 inbox.datagrams.extend(datagrams.map(Vec::from));
                 inbox.reader.take().into_iter().for_each(Waker::wake);
@@ -114,9 +117,14 @@ impl Transport for Switchboard {
         };
         let turn = TURN.fetch_add(1, Ordering::Relaxed) % (ADDRESSES.end - ADDRESSES.start);
         let from = Ipv4Addr::from(ADDRESSES.start + turn).into();
-        lock(&self.shared.inboxes).insert(from, Inbox::default());
-        let shared = self.shared.clone();
-        let line: Box<dyn Datagrams> = Box::new(Line { shared, from, to });
+        let (shared, inbox) = (self.shared.clone(), Arc::<Mutex<Inbox>>::default());
+        lock(&shared.inboxes).insert(from, inbox.clone());
+        let line: Box<dyn Datagrams> = Box::new(Line {
+            shared,
+            inbox,
+            from,
+            to,
+        });
         Box::pin(std::future::ready(Ok(line)))
     }
 
@@ -152,10 +160,11 @@ impl Datagrams for Line {
         context: &mut Context,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
-        let mut inboxes = lock(&self.shared.inboxes);
-        let inbox = inboxes.entry(self.from).or_default();
+        let mut inbox = lock(&self.inbox);
         let Some(datagram) = inbox.datagrams.pop_front() else {
-            inbox.reader = Some(context.waker().clone());
+            if !(inbox.reader.as_ref()).is_some_and(|it| it.will_wake(context.waker())) {
+                inbox.reader = Some(context.waker().clone());
+            }
             return Poll::Pending;
         };
         Poll::Ready(io::Read::read(&mut &datagram[..], buffer))
