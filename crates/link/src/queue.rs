@@ -174,11 +174,7 @@ impl<T> Line<T> {
             (place, number) = further_on.or_else(|| from((calls, 0)))?;
             (self.next_calls, *date) = (calls + 1, place.1.wrapping_add(1));
         }
-        static L: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-            Duration::from_millis(std::env::var("HV_LIFO").map_or(1000, |it| it.parse().unwrap()))
-        });
-        let (oldest, ..) = self.calls.values().next()?;
-        if now < self.overloaded_until || now.saturating_sub(*oldest) > *L {
+        if now < self.overloaded_until {
             number = order.range(..=(place, u64::MAX)).next_back()?.1;
         }
         self.turn = (self.turn + 1) % ORDERS;

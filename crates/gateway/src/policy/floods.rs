@@ -35,15 +35,7 @@ impl<W: WayBack> Policy<W> {
 
     /// A lasting strain is remembered, or phones would be back as soon as their leaving had helped. One stall is not.
     pub(super) fn note_strain(&mut self, now: Instant) {
-        if self.boxes.show_strain()
-            && !(super::exp(8)
-                && self.boxes.seats().any(|it| {
-                    matches!(
-                        self.boxes.room(it),
-                        Some(hushvault_link::Room::Crowded | hushvault_link::Room::Full)
-                    )
-                }))
-        {
+        if self.boxes.show_strain() {
             let until = self.strained_until.max(now) + STRAIN_KEPT;
             self.strained_until = until.min(now + IDLE_PING);
         }

@@ -172,7 +172,6 @@ impl Health {
         };
         let lack_of_room = match self.room() {
             Some(Room::Everyone) => Duration::ZERO,
-            _ if near && super::exp(4) && rank != Rank::Opening => PRICE_OF_CROWDED,
             // A `finish` goes first there, and a deferred call is no reason to crowd another site.
             Some(Room::Crowded) if rank != Rank::Opening => PRICE_OF_CROWDED,
             _ => PRICE_OF_FULL.max(farthest + DISTANCE_STEP),

@@ -42,11 +42,6 @@ use self::tables::Expiring;
 use self::tuning::*;
 use crate::passes::Checked;
 
-fn exp(bit: u32) -> bool {
-    static R: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("HV_G").map_or(0, |it| it.parse().unwrap()));
-    *R & bit != 0
-}
 /// Where a packet came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Source {
@@ -365,9 +360,7 @@ impl<W: WayBack> Policy<W> {
                 calls: standing.calls,
             },
             is_suspect: standing.suspect,
-            is_deferred: (exp(1) && is_finish && standing.calls <= 1)
-                || has_returned
-                || label.only_box.is_some(),
+            is_deferred: has_returned || label.only_box.is_some(),
         };
         let rank = report.rank(&envelope);
         // An `open` is answered in a moment. If it is not, its second copy is acknowledged.

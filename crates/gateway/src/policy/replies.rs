@@ -168,9 +168,6 @@ impl<W: WayBack> Policy<W> {
         if was_shed && !has_room && rank != Rank::Finishing {
             return false;
         }
-        if super::exp(2) && was_shed && !self.boxes.is_near(seat) && !self.boxes.has_room(seat) {
-            return false;
-        }
         if !self.retries.spend(now) {
             self.counts.add(Event::RetryBudgetSpent);
             return false;

@@ -1,6 +1,6 @@
 //! Shares the policy's queue among the threads, and tells the gateways how busy this box is.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -32,7 +32,6 @@ pub struct Admission {
     epoch: Instant,
     has_work: Notify,
     pub gateways: Arc<Gateways>,
-    longest_batch: AtomicUsize,
     cpu_percent: AtomicU8,
     is_saturated: AtomicBool,
     pub leaving: AtomicBool,
@@ -47,7 +46,6 @@ impl Admission {
             epoch: Instant::now(),
             has_work: Notify::new(),
             gateways,
-            longest_batch: CALLS_IN_A_BATCH.into(),
             cpu_percent: 0.into(),
             is_saturated: false.into(),
             leaving: false.into(),
@@ -78,12 +76,8 @@ impl Admission {
                 self.refuse_overdue(&mut queue);
                 let most = match queue.is_flooded(now) {
                     true => CALLS_IN_A_FLOODS_BATCH,
-                    false => (queue.len() / workers).max(CALLS_IN_A_BATCH),
+                    false => (queue.len() / workers).clamp(CALLS_IN_A_BATCH, CALLS_IN_A_LONG_BATCH),
                 };
-                static M: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                    std::env::var("HV_MOST").map_or(128, |it| it.parse().unwrap())
-                });
-                let most = most.min(self.longest_batch.load(Relaxed)).min(*M);
                 let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
                 self.tell_room(&queue);
                 (batch, most)
@@ -96,24 +90,6 @@ impl Admission {
             }
             self.has_work.notified().await;
         }
-    }
-
-    /// A call crosses about four rounds, and a ping two. If they were long, every caller would take the box for silent,
-    /// and send its calls to others as well. So a slow box takes fewer calls at once, though each then costs more.
-    pub fn note_round(&self, calls: usize, took: Duration) {
-        static R: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-            Duration::from_micros(
-                std::env::var("HV_ROUND").map_or(1_000_000, |it| it.parse().unwrap()),
-            )
-        });
-        let longest = self.longest_batch.load(Relaxed);
-        let next = match took > *R {
-            true if calls > 0 => longest - longest / 8,
-            false if calls >= longest => longest + 1,
-            _ => return,
-        };
-        let next = next.clamp(CALLS_IN_A_FLOODS_BATCH, CALLS_IN_A_LONG_BATCH);
-        self.longest_batch.store(next, Relaxed);
     }
 
     /// Passes the vault's pressure to the queue, and refuses the calls that have waited too long.

@@ -64,17 +64,11 @@ pub async fn work(calls: Arc<Calls>, workers: usize) {
         if batch.is_none() && outcomes.len() < OUTCOMES_IN_A_ROUND {
             batch = calls.admission.next_batch(workers).now_or_never();
         }
-        let (began, taken) = (Instant::now(), batch.as_ref().map_or(0, Vec::len));
-        static SLOW: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("HV_SLOW").map_or(0, |it| it.parse().unwrap())
-        });
-        std::thread::sleep(std::time::Duration::from_micros(*SLOW * taken as u64));
         worker.take_back(outcomes.drain(..), &mut steps);
         if let Some(batch) = batch {
             steps.extend(worker.begin(batch));
         }
         worker.advance(&mut steps).await;
-        calls.admission.note_round(taken, began.elapsed());
         yield_now().await;
     }
 }
