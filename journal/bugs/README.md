@@ -420,6 +420,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Strangers at a box's port can turn out a new gateway](strangers-turn-out-a-new-gateway.md)
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)
 - [Refusals took all of a gateway's time](refusals-took-all-of-a-gateway.md)
+- [A full box's long rounds kept it full](long-rounds-feed-an-overload.md)
 - [A late gateway refuses without regard to passes](a-late-gateway-refuses-blindly.md)
 - [Gateways collapsed in a storm](gateways-collapsed-in-a-storm.md)
 - [Busy sites traded their calls](busy-sites-traded-their-calls.md)

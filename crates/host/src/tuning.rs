@@ -104,15 +104,7 @@ pub const MIN_LINKS: usize = 64;
 pub const MAX_GATEWAYS: usize = 256;
 /// With one key. A gateway needs one, and may have left dead ones behind.
 pub const LINKS_OF_A_GATEWAY: usize = 4;
-/// New calls that one thread takes together: about a millisecond's work in vectors, and three without. A longer
-/// queue is spread over threads.
-pub const CALLS_IN_A_BATCH: usize = 32;
-/// If that leaves more for every thread, each takes its share, up to this. A call then costs less, just when that
-/// matters. It must stay well within the wait at which a box calls itself full.
-pub const CALLS_IN_A_LONG_BATCH: usize = 128;
-/// A flood fills every batch, and a person waits for several. So many still fill the vectors.
-pub const CALLS_IN_A_FLOODS_BATCH: usize = 8;
-/// Calls that it takes back from the vault in the same round. Each is a tenth of that work.
+/// Calls that a thread takes back from the vault in one round. Each is a tenth of the work of a new one.
 pub const OUTCOMES_IN_A_ROUND: usize = 256;
 /// Calls on all links together. It bounds the memory that they can hold.
 pub const MAX_UNDER_WAY_IN_ALL: usize = 2 * MAX_UNDER_WAY;

@@ -42,6 +42,9 @@ const OPENS_TURN: usize = 4;
 const LOWER_TURN: usize = 20;
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// Behind a call that has waited this long, the newest go first. A phone hedges after about twice that, so a queue
+/// that stood in order just short of a refusal would have every call sent twice.
+const WAIT_IN_ORDER: Duration = Duration::from_millis(50);
 /// For this long after a refusal, a rank is overloaded.
 const OVERLOAD_KEPT: Duration = Duration::from_millis(200);
 
@@ -174,7 +177,8 @@ impl<T> Line<T> {
             (place, number) = further_on.or_else(|| from((calls, 0)))?;
             (self.next_calls, *date) = (calls + 1, place.1.wrapping_add(1));
         }
-        if now < self.overloaded_until {
+        let (oldest, ..) = self.calls.values().next()?;
+        if now < self.overloaded_until || now.saturating_sub(*oldest) > WAIT_IN_ORDER {
             number = order.range(..=(place, u64::MAX)).next_back()?.1;
         }
         self.turn = (self.turn + 1) % ORDERS;

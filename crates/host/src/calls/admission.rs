@@ -14,10 +14,8 @@ use super::link::Delivery;
 use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
-use crate::policy::admission::{Rank, Shares, Uses};
-use crate::tuning::{
-    CALLS_IN_A_BATCH, CALLS_IN_A_FLOODS_BATCH, CALLS_IN_A_LONG_BATCH, LOAD_SPAN, QUEUE_GLANCE,
-};
+use crate::policy::admission::{Batches, Rank, Shares, Uses};
+use crate::tuning::{LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
 pub struct Waiting {
@@ -28,6 +26,7 @@ pub struct Waiting {
 
 pub struct Admission {
     queue: Mutex<Shares<Waiting>>,
+    batches: Mutex<Batches>,
     pub uses: Uses,
     epoch: Instant,
     has_work: Notify,
@@ -42,6 +41,7 @@ impl Admission {
     pub fn new(gateways: Arc<Gateways>, metrics: Arc<Metrics>) -> Self {
         Self {
             queue: Mutex::default(),
+            batches: Mutex::default(),
             uses: Uses::default(),
             epoch: Instant::now(),
             has_work: Notify::new(),
@@ -74,10 +74,7 @@ impl Admission {
             let (batch, most) = {
                 let (mut queue, now) = (lock(&self.queue), self.now());
                 self.refuse_overdue(&mut queue);
-                let most = match queue.is_flooded(now) {
-                    true => CALLS_IN_A_FLOODS_BATCH,
-                    false => (queue.len() / workers).clamp(CALLS_IN_A_BATCH, CALLS_IN_A_LONG_BATCH),
-                };
+                let most = lock(&self.batches).most(queue.len() / workers, queue.is_flooded(now));
                 let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
                 self.tell_room(&queue);
                 (batch, most)
@@ -90,6 +87,10 @@ impl Admission {
             }
             self.has_work.notified().await;
         }
+    }
+
+    pub fn note_round(&self, calls: usize, took: Duration) {
+        lock(&self.batches).note_round(calls, took);
     }
 
     /// Passes the vault's pressure to the queue, and refuses the calls that have waited too long.

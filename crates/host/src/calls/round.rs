@@ -64,11 +64,15 @@ pub async fn work(calls: Arc<Calls>, workers: usize) {
         if batch.is_none() && outcomes.len() < OUTCOMES_IN_A_ROUND {
             batch = calls.admission.next_batch(workers).now_or_never();
         }
+        let (began, taken) = (Instant::now(), batch.as_ref().map(Vec::len));
         worker.take_back(outcomes.drain(..), &mut steps);
         if let Some(batch) = batch {
             steps.extend(worker.begin(batch));
         }
         worker.advance(&mut steps).await;
+        if let Some(taken) = taken {
+            calls.admission.note_round(taken, began.elapsed());
+        }
         yield_now().await;
     }
 }

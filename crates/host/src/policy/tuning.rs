@@ -178,6 +178,16 @@ pub const HOSTILE_SHARES: u32 = 8;
 pub const FULL_WAIT: Duration = Duration::from_millis(20);
 /// An overloaded box refuses an `open` after this long. It is before a phone tries HTTPS too.
 pub const SHORT_WAIT: Duration = Duration::from_millis(20);
+/// New calls that one thread takes together: about a millisecond's work in vectors, and three without. A longer
+/// queue is spread over threads.
+pub const CALLS_IN_A_BATCH: usize = 32;
+/// If that leaves more for every thread, each takes its share, up to this. A call then costs less, just when that
+/// matters.
+pub const CALLS_IN_A_LONG_BATCH: usize = 128;
+/// A flood fills every batch, and a person waits for several. So many still fill the vectors.
+pub const CALLS_IN_A_SHORT_BATCH: usize = 8;
+/// A round that takes longer makes the next batches shorter. Four must fit into the silence that a gateway bears.
+pub const LONGEST_ROUND: Duration = Duration::from_millis(8);
 /// Past this many calls in the queue, the gateway that has the most there loses one at once. It bounds their memory.
 pub const MAX_WAITING: usize = 4096;
 /// Each takes 8 bytes. The boxes of a site share a flood's passes among them.

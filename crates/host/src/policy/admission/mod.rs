@@ -8,10 +8,12 @@
 //!
 //! Nothing here sees a share, a proof or which way a verdict went, and nothing here matters for safety.
 
+mod batches;
 mod counts;
 mod shares;
 mod uses;
 
+pub use batches::Batches;
 pub use counts::COUNTS_BYTES;
 pub use hushvault_link::queue::Rank;
 pub use shares::{GatewayNumber, Pressure, Shares};

@@ -391,6 +391,17 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_of_finishes_leaves_no_queue_in_which_every_later_one_waits() {
+        let mut shares = serving();
+        for _ in 0..300 {
+            shares.push(Duration::ZERO, 0, new(Finishing).1, (0, Duration::ZERO));
+        }
+        let [waits] = waits(&mut shares, [(new(Finishing), 2000)]);
+        let late = waits.iter().filter(|it| it.as_millis() > 100).count();
+        assert!(waits.len() == 20_000 && late <= 300, "{late}");
+    }
+
+    #[test]
     fn a_crowd_that_returns_keeps_no_newcomer_waiting() {
         let rates = [(new(Opening), 1000), (new(Deferred), 20_000)];
         let [newcomers, crowd] = waits(&mut serving(), rates);
@@ -439,9 +450,10 @@ mod tests {
     #[test]
     #[should_panic(expected = "known issue")]
     fn a_last_guess_is_served_in_a_flood_of_tokens_that_are_as_much_used() {
-        assert_eq!(offer([(last_guesses(), 100)]), [100]);
-        let [owners, _] = offer([(last_guesses(), 100), (last_guesses(), 20_000)]);
-        assert_eq!(owners, 100, "known issue: the flood ranks as owners do");
+        // At 100 a second the owners would always be the last to come in their millisecond, and so the newest.
+        assert_eq!(offer([(last_guesses(), 90)]), [90]);
+        let [owners, _] = offer([(last_guesses(), 90), (last_guesses(), 20_000)]);
+        assert_eq!(owners, 90, "known issue: the flood ranks as owners do");
     }
 
     #[test]
