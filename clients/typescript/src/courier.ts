@@ -28,7 +28,7 @@ const EARLIEST_HEDGE_MS = 100;
 /** What a box takes over a `finish`, in a log that another site leads, unless it tells of more. */
 const LEAST_COMMIT_MS = 190;
 /** While the person types, the gateway is probed this often, and for so long. Each probe is a request. */
-const PROBE = { everyMs: 1000, forMs: 15_000 };
+const PROBE = { everyMs: 1000, forMs: 15_000, longestMs: 4000 };
 /** After so much silence the gateways are probed in turn. It outlasts an election, and leaves time for some twenty. */
 const SEARCH = { afterMs: 3000, everyMs: 250 };
 /**
@@ -248,6 +248,7 @@ export class Courier {
   /**
    * Probes the gateway until the call ends, so that the tap finds one that works. It goes by the clock alone, and so
    * says nothing of the typing. A gateway is left only for being late or refusing, so quick replies win no phones.
+   * When all are late the fleet is busy, and the phone stays where it is and asks less often.
    */
   async lookOut(credentials: Credentials, call: Call): Promise<void> {
     if (!this.platform.multiplexes) return;
@@ -255,17 +256,24 @@ export class Courier {
       if (await this.#serves(gateway, credentials, call.signal)) return gateway;
       throw new Error("this gateway does not serve");
     };
-    const firstOf = (gateways: string[], withinMs: number) =>
+    const firstOf = (probes: Promise<string>[], withinMs: number) =>
       call.race(
-        Promise.any(gateways.map(serving)).catch(() => undefined),
+        Promise.any(probes).catch(() => undefined),
         withinMs,
       );
     const endsAt = this.platform.now() + PROBE.forMs;
-    while (this.#tour.length > 1 && this.platform.now() + PROBE.everyMs < endsAt) {
-      await call.sleep(PROBE.everyMs);
-      if (await firstOf([this.#tour[0]!], this.#hedgeMs)) continue;
-      const other = await firstOf(this.#others, this.#patienceMs);
-      if (other) this.#goTo(other);
+    for (let late = 0; this.#tour.length > 1;) {
+      const pauseMs = Math.min(PROBE.everyMs * 2 ** Math.max(0, late - 1), PROBE.longestMs);
+      if (this.platform.now() + pauseMs >= endsAt) return;
+      await call.sleep(pauseMs);
+      const askedAt = this.platform.now();
+      let ownMs = Infinity;
+      const own = serving(this.#tour[0]!).then((it) => ((ownMs = this.platform.now() - askedAt), it));
+      late = (await firstOf([own], this.#hedgeMs)) ? 0 : late + 1;
+      if (late === 0) continue;
+      const sentAt = this.platform.now();
+      const other = await firstOf(this.#others.map(serving), this.#patienceMs);
+      if (other && this.platform.now() - sentAt < ownMs) this.#goTo(other);
     }
   }
 

@@ -344,6 +344,19 @@ test("a screen that is left open probes only its own gateway, a few times, and t
   assert.deepEqual([fleet.heard.length, fleet.timers], [14, 0]);
 });
 
+test("if every gateway is late while the person types, the phone stays and probes less often", async () => {
+  const { fleet, account, own } = await typingWhile("none", working, 0);
+  fleet.scripts = [after(fleet, 220), after(fleet, 240), after(fleet, 300)];
+  if (own === 1) fleet.scripts = [fleet.scripts[1]!, fleet.scripts[0]!, fleet.scripts[2]!];
+  await fleet.run(fleet.sleep(1900));
+  fleet.heard.length = 0;
+  await fleet.run(fleet.sleep(20_000));
+  assert.ok(fleet.heard.length <= 12, `${fleet.heard.length} probes`);
+  assert.equal(fleet.heard[0]!.site, own);
+  await fleet.run(account.recover("plum-tree-41"));
+  assert.equal(fleet.finishes[0]!.site, own);
+});
+
 test("the probes end with the tap, or when the screen is closed", async () => {
   for (const isTapped of [true, false]) {
     const { fleet, account, screen } = await typingWhile("none", working);

@@ -19,6 +19,9 @@ use super::timing::{
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
 
+/// A resting call doubts the network only once so many gateways in a row have said nothing. Two sites may be down.
+const UNHEARD_TO_DOUBT: u32 = 3;
+
 pub struct Datagrams {
     pub tour: Tour,
     home: usize,
@@ -36,6 +39,8 @@ pub struct Datagrams {
     answers_pass: Option<bool>,
     /// When the oldest datagram left that no reply and no hedge has followed.
     unanswered_since: Option<Duration>,
+    /// The visits that have ended in a stall since any gateway was heard.
+    unheard: u32,
     /// A call is itself sent as a hedge only once. Later hedges are probes.
     has_hedged: bool,
     followed_a_probe: bool,
@@ -76,6 +81,8 @@ struct Visit {
     copies_left: u8,
     heard_at: Option<Duration>,
     call_arrived: bool,
+    /// How many sends there had been at the gateway's last acknowledgement.
+    acknowledged: u32,
     has_probed: bool,
     scouts: usize,
     hedges: usize,
@@ -97,6 +104,7 @@ impl Datagrams {
             path: Path::Unknown,
             answers_pass: None,
             unanswered_since: None,
+            unheard: 0,
             has_hedged: false,
             followed_a_probe: false,
             was_ignored: false,
@@ -231,6 +239,7 @@ impl Datagrams {
         else {
             return;
         };
+        self.unheard = 0;
         if self.path == Path::Unknown || heard != Heard::Ready {
             self.path = Path::Open;
         }
@@ -252,6 +261,9 @@ impl Datagrams {
         if is_current {
             self.visit.heard_at = Some(turn.now);
             self.unanswered_since = None;
+        }
+        if heard == Heard::Working && is_current {
+            self.visit.acknowledged = self.visit.sends;
         }
         self.visit.call_arrived |= heard == Heard::Working;
         // A further copy would only earn a spare answer, and on so short a link a lost one is soon asked for again.
@@ -316,7 +328,11 @@ impl Datagrams {
     }
 
     fn stall(&mut self, turn: &mut Turn) {
-        if !self.visit.call_arrived {
+        self.unheard += 1;
+        if self.is_still_at_work(turn.now) || (self.is_resting() && self.unheard < UNHEARD_TO_DOUBT)
+        {
+            // It is the fleet that is in trouble, and handshakes would only add to that.
+        } else if !self.visit.call_arrived {
             self.path = Path::LosesCalls;
         } else if self.tour.stalls() > 1 {
             // The phone may be on another network by now.
@@ -349,6 +365,25 @@ impl Datagrams {
         };
     }
 
+    /// Whether gateways have turned the call down by datagram, and it only probes for the end of that.
+    fn is_resting(&self) -> bool {
+        self.visit.probing && self.path == Path::Open
+    }
+
+    /// Whether the gateway has acknowledged the last repeat that it has had time to. If it had the answer, it would
+    /// have sent that instead.
+    fn is_still_at_work(&self, now: Duration) -> bool {
+        let is_on_its_way = now < self.visit.sent_at + patience(self.round_trip());
+        let Visit {
+            acknowledged,
+            sends,
+            ..
+        } = self.visit;
+        // Later visits may end before their first repeat, but by then a loss of answers has shown.
+        let least = if self.tour.stalls() > 2 { 1 } else { 2 };
+        acknowledged >= least && acknowledged + u32::from(is_on_its_way) >= sends
+    }
+
     fn round_trip(&self) -> Duration {
         self.tour.round_trip().unwrap_or(UNMEASURED)
     }
@@ -365,6 +400,8 @@ impl Datagrams {
         let patience = doubled(patience(self.round_trip()), self.tour.stalls());
         match self.visit.sends {
             0 => self.visit.begins,
+            // The next gateway is as good a place to ask again.
+            _ if self.is_resting() => self.leave_at(call),
             // A busy site is left only if it ignores this, so it must not wait for the slowest of commits.
             1 if self.work(call) > call.due => {
                 self.visit.sent_at + patience + call.due.min(UNMEASURED)
@@ -404,7 +441,8 @@ impl Datagrams {
         let way = (self.way_to_a_box).filter(|(gateway, _)| *gateway == self.tour.current());
         let work = call.work + way.map_or(Duration::ZERO, |(_, time)| time);
         let worked_at = may_be_overdue.then(|| self.visit.begins + work);
-        Some(earliest([self.unanswered_since, worked_at])? + self.hedge_delay())
+        let since = earliest([self.unanswered_since, worked_at]).filter(|_| !self.is_resting());
+        Some(since? + self.hedge_delay())
     }
 
     /// A gateway that has just been prompt with every probe is not busy, so its acknowledgement needs no allowance for that.

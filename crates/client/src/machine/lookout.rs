@@ -1,14 +1,17 @@
 //! Probes the gateway while the person types, so that the tap finds one that works.
 //!
 //! It goes by the clock alone, and so says nothing of the typing. It leaves a gateway only for being late, or slower
-//! than another site, so a gateway gains no phones by replying quickly.
+//! than another site, so a gateway gains no phones by replying quickly. When all are late the fleet is busy, and the
+//! phone stays where it is and asks less often.
 
 use std::time::Duration;
 
 use hushvault_edge::packet::{CallId, Packer, ReplyExt};
 use hushvault_protocol::wire::{Hint, Reply};
 
-use super::timing::{FAR, PROBE_FOR, PROBE_INTERVAL, clearly_under, hedge_delay};
+use super::timing::{
+    AFTER_LATE_PROBES, FAR, PROBE_FOR, PROBE_INTERVAL, clearly_under, hedge_delay,
+};
 use super::tour::Tour;
 use super::{Effect, GatewayId, Turn, earliest};
 use crate::Credentials;
@@ -24,6 +27,8 @@ pub struct Lookout {
     /// The longest that it has waited for a reply.
     pub slowest: Option<Duration>,
     asked_at: Duration,
+    /// How many probes in a row have been late, at whichever gateway.
+    late: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +38,11 @@ enum State {
         late_at: Duration,
     },
     /// The first of them to reply wins. That is the neighbour, unless the whole site is slow.
-    AskingOthers,
+    AskingOthers {
+        since: Duration,
+        /// Once the gateway's own reply has come after all: the time by which another would have been no quicker.
+        until: Option<Duration>,
+    },
 }
 
 impl Lookout {
@@ -53,6 +62,7 @@ impl Lookout {
             state: State::Content,
             slowest: None,
             asked_at: turn.now,
+            late: 0,
         }
     }
 
@@ -76,7 +86,12 @@ impl Lookout {
                 gateways.extend(tour.quick_elsewhere().last());
             }
         } else if turn.is_past(self.late_at()) {
-            self.state = State::AskingOthers;
+            let (since, until) = (turn.now, None);
+            self.state = State::AskingOthers { since, until };
+            self.next_at = self
+                .next_at
+                .max(self.asked_at + AFTER_LATE_PROBES.after(self.late));
+            self.late += 1;
             gateways.extend(others(tour));
         }
         for &gateway in &gateways {
@@ -90,15 +105,25 @@ impl Lookout {
     pub fn heard(&mut self, gateway: GatewayId, bytes: &[u8], tour: &mut Tour, now: Duration) {
         let is_ready = Reply::decode(bytes) == Some((self.id, Reply::Hint(Hint::Working)));
         let is_current = gateway == tour.current();
-        let was_asked = match self.state {
+        let waited = now.saturating_sub(self.asked_at);
+        let was_asked = match &mut self.state {
             State::Content => false,
             State::Asking { .. } => is_current || self.rival_due > Some(now),
-            State::AskingOthers => others(tour).any(|other| other == gateway),
+            State::AskingOthers { since, until } => {
+                if is_ready && is_current {
+                    until.get_or_insert(*since + waited);
+                    self.slowest = self.slowest.max(Some(waited));
+                }
+                until.is_none_or(|it| now < it) && others(tour).any(|other| other == gateway)
+            }
         };
         if is_ready && was_asked {
+            if matches!(self.state, State::Asking { .. }) {
+                self.late = 0;
+            }
             tour.go_to(gateway);
             self.state = State::Content;
-            self.slowest = self.slowest.max(Some(now.saturating_sub(self.asked_at)));
+            self.slowest = self.slowest.max(Some(waited));
         }
     }
 
@@ -109,7 +134,7 @@ impl Lookout {
     fn late_at(&self) -> Option<Duration> {
         match self.state {
             State::Asking { late_at } => Some(late_at),
-            State::Content | State::AskingOthers => None,
+            State::Content | State::AskingOthers { .. } => None,
         }
     }
 }

@@ -149,6 +149,11 @@ pub const AFTER_OVERLOAD: Backoff = Backoff {
     first: ms(100),
     longest: ms(1600),
 };
+/// While the person types, each late probe is followed by two more. A crowd must not triple them at a busy fleet.
+pub const AFTER_LATE_PROBES: Backoff = Backoff {
+    first: PROBE_INTERVAL,
+    longest: ms(4000),
+};
 
 impl Backoff {
     pub fn after(&self, earlier_waits: u32) -> Duration {

@@ -19,6 +19,7 @@ mod requests;
 mod rivals;
 mod stories;
 #[cfg(feature = "driver")]
+mod trouble;
 mod typing;
 mod vault;
 mod waits;
