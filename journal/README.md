@@ -95,6 +95,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
 - [A starved gateway](a-starved-gateway.md): what a flood costs it, and sending phones elsewhere
 - [After an overload](after-an-overload.md): new people go before those who were refused
+- [What feeds an overload](what-feeds-an-overload.md): long rounds, standing queues, probes and handshakes
 - [Each part of the price, taken out](the-price-in-parts.md), and the count of tuned numbers
 - [HTTPS in a crowd](https-in-a-crowd.md): fewer packets, turning phones away before the handshake, and leaving a silent gateway
 - [Sealed calls on 45 machines](tuning-on-45-machines.md): the beat, few boxes or many, and one datagram or two

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::timing::Second;
 
-/// A second is calm if its p99 is at most so many times that of the run's first phase.
+/// A second is calm if its p99 is at most so many times that of the median second in the run's first phase.
 const CALM_WITHIN: f64 = 2.0;
 /// The best rate is that of so many seconds in a row, since one alone may release what earlier ones had worked on.
 const BEST_OF_SECONDS: usize = 3;
@@ -31,8 +31,13 @@ impl Calm {
 
 /// A recovery counts in the second in which its person came, and so does each return of someone who had failed.
 fn calm_after_s(first: &[Second], phase: &[Second]) -> Option<usize> {
-    let usual: Second = first.iter().sum();
-    let bound_ms = CALM_WITHIN * usual.all_recoveries().percentile_ms(990)?;
+    // The first phase's last second may have met what follows it.
+    let usual = first
+        .iter()
+        .filter_map(|it| it.all_recoveries().percentile_ms(990));
+    let mut usual = Vec::from_iter(usual);
+    usual.sort_by(f64::total_cmp);
+    let bound_ms = CALM_WITHIN * usual.get(usual.len().checked_sub(1)? / 2)?;
     let is_rough = |second: &Second| {
         let waits = second.all_recoveries();
         waits.count() > 0 && waits.percentile_ms(990).is_none_or(|ms| ms > bound_ms)
@@ -77,7 +82,7 @@ mod tests {
 
     #[test]
     fn calm_begins_after_the_last_second_that_was_slow_or_failed() {
-        let first = seconds(&[90, 100]);
+        let first = seconds(&[90, 100, 5000]);
         for (waits, calm) in [
             (&[100, 200][..], Some(0)),
             (&[900, 100, 201, 100], Some(3)),
