@@ -46,7 +46,7 @@ async fn five_boxes_come_through_a_short_soak() {
     assert_eq!(report["reopenings"][0]["granted"], true);
     assert!(report["soak"]["service"]["owed_calls"].as_u64().unwrap() > 1000);
     for volume in ["journal_sync", "chip_sync"] {
-        assert!(report["soak"][volume]["mean_ms"].as_f64().unwrap() > 0.0);
+        assert!(report["soak"][volume]["median_second_ms"].as_f64().unwrap() > 0.0);
     }
     let starts = report["soak"]["starts"].as_array().unwrap();
     assert!(starts.iter().any(|it| it["voted"] == true));

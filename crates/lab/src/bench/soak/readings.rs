@@ -76,32 +76,32 @@ impl AddAssign for Syncs {
     }
 }
 
-/// How long one volume's syncs took, on average over all boxes.
+/// How long one volume's syncs took, on average over all boxes. It goes by seconds, since slow ones have few syncs.
 #[derive(Debug, Serialize)]
 pub struct SyncTime {
-    pub mean_ms: f64,
+    pub median_second_ms: f64,
     pub worst_second_ms: f64,
 }
 
 impl SyncTime {
     pub fn of(seconds: impl Iterator<Item = Syncs>) -> Self {
-        let mean_ms = |it: Syncs| 1000.0 * it.seconds / it.count.max(1) as f64;
-        let (mut all, mut worst_second_ms) = (Syncs::default(), 0.0);
-        for second in seconds {
-            all += second;
-            worst_second_ms = mean_ms(second).max(worst_second_ms);
-        }
+        let mean_ms = |it: Syncs| 1000.0 * it.seconds / it.count as f64;
+        let mut means = Vec::from_iter(seconds.filter(|it| it.count > 0).map(mean_ms));
+        means.sort_by(f64::total_cmp);
         Self {
-            mean_ms: mean_ms(all),
-            worst_second_ms,
+            median_second_ms: means.get(means.len() / 2).copied().unwrap_or_default(),
+            worst_second_ms: means.last().copied().unwrap_or_default(),
         }
     }
 }
 
 impl fmt::Display for SyncTime {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (mean, worst) = (self.mean_ms, self.worst_second_ms);
-        write!(f, "{mean:.2} ms, and {worst:.2} in the worst second")
+        let (median, worst) = (self.median_second_ms, self.worst_second_ms);
+        write!(
+            f,
+            "{median:.2} ms in the median second, and {worst:.2} in the worst"
+        )
     }
 }
 
@@ -134,7 +134,7 @@ mod tests {
             Some((100.0, 0.5)),
             None,
             Some((200.0, 2.5)),
-            Some((50.0, 1.0)),
+            Some((50.0, 2.0)),
         ];
         let seconds = totals.map(|totals| {
             let series = totals.map(|(count, seconds)| {
@@ -146,6 +146,6 @@ mod tests {
             read(&mut reader, series.as_ref().map_or(&[], |it| it)).journal_syncs
         });
         let time = SyncTime::of(seconds.into_iter());
-        assert_eq!((time.mean_ms, time.worst_second_ms), (14.0, 20.0));
+        assert_eq!((time.median_second_ms, time.worst_second_ms), (20.0, 40.0));
     }
 }
