@@ -26,8 +26,53 @@ A start believes the later sound final copy, and the intent only if both are spo
 
 **The intent fills its block.** It is the last thing in a TPM's file, and a longer number would have made the file grow on a full volume.
 
+## What it gained, and what it costs
+
+All runs were on four cores of a machine that other work kept full. So trust the differences, and not the waits. Each figure is one run.
+
+| five boxes, 200 recoveries a second | median, ms | with 20 ms more for each sync | syncs waited for |
+|---|---|---|---|
+| 0.3.0 | 124 | 209 | 4.2, and 4.5 on a quieter machine |
+| two syncs | 113 | 169 | 2.8 |
+
+**45 boxes with syncs of 5 ms were not timed.** The one run starved, and its generator was 10 s late.
+
+| the journal's threads, for each job | system calls | CPU, files in memory | CPU, on a disk |
+|---|---|---|---|
+| three syncs | 10: three writes, three syncs, two `statx`, and two to wait and to answer | 132 µs | 652 µs |
+| two syncs | 14: one more write, and three to hand the intent over | 175 µs | 589 µs |
+
+That was three boxes and 600 recoveries a second. At 83 jobs a second, the second thread costs a box at most 0.4% of a core. Without it, the two files' syncs would be in series again.
+
+**An entry still waits for half of the job before it, but only if a job outlasts the leaders' beat.** That is by arithmetic. A box's entries come in one bundle each 12 ms. Two syncs of 5 ms end before the next, and three did not. That is why a fleet needs syncs under 5 ms, and `SyncsSlow` fires above it.
+
+Jobs cannot overlap on three blocks: the next intent would be at risk together with both final copies. Two intents in turn would allow it, and save half a sync on slow disks. But a start that finds both final copies spoiled could not choose between them. After a mere cut the higher is past the journal, and after damage the lower is stale. We did not build it.
+
+## A start
+
+A start synced each file and then its folder, one after another. With 268 files and syncs of 50 ms, a box voted after 29 s. It now syncs 32 files at once and the folder once, and votes after 3.0 s, against 1.7 s with no delay. Each file still has its own result, and is dropped from the cache before it is read.
+
+We did not take one `syncfs` for every start. It waits for every other writer on the volume, and cannot say which file failed. It stays for folders of over 1,000 files. What is left is about ten syncs in a row, of which four are the chip's.
+
+## The soak on slow disks
+
+Five boxes went through 80 faults in 100 s, at 150 calls a second. The soak allows a box 5 s to come back. It now reports the time of a sync, and of each start until its box votes.
+
+**With 100 ms more for each sync it still fails:** 3,142 of 19,666 owed calls failed, and the vault closed once without need, where 0.3.0 closed twice. A start took 7 s to a vote, where it had taken 32. The start that closed the vault went like this:
+
+| seconds after the start | |
+|---|---|
+| 2.1 | it has synced its chip and its files, and loaded its ledgers |
+| 3.6 to 5.2 | its logs have caught up from snapshots, and one needed a second |
+| 5.3 to 6.9 | four logs have seated it, each after a swap of two commits |
+| 7.2 | a third box is wiped, before the fifth log's swap has committed |
+
+So catching up and the swap are now two thirds of it. Such a disk is twenty times slower than a fleet needs.
+
 ## Tests
 
 `crates/chip/src/tests/cuts.rs` records the real code's writes, and models those of 0.3.0. It cuts the power in every sync, leaves each block and the journal old, new or torn, damages any blocks, and starts either release on the result, until no new state appears. Marks never fall. With at most one spoiled block, or with cuts alone, they are neither lost nor past the journal.
+
+It caught each of six mistakes that were planted by hand: an intent that claims writes, a start that writes the believed copy first, a start that writes nothing, a change that leaves the intent stale, a rise that writes one final copy, and one that trusts an intent which an advance has overwritten.
 
 `verification/released/marks.py` goes back and forth between 0.3.0's own programs and today's, on stand-ins and on software TPMs. The simulator's chip keeps an intent, and believes it after some of its damage. The planted bug is `marks-rise-with-their-intent`.

@@ -8,6 +8,8 @@ A stand-in's keys had the same flaw, and another: a start that found the second 
 
 **Fix.** A start always writes both copies again, one at a time, and a sound one last.
 
+[Since then](../two-syncs.md) a start drops the file from the cache, and the marks have a third copy.
+
 **Cost.** Up to four more syncs at a start.
 
 **Tests.** `a_start_writes_the_current_copy_again_though_it_reads_as_sound` and `a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one`.

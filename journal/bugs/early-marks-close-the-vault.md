@@ -7,6 +7,6 @@ An independent tester found it, while attacking [a fix for slow disks](rivals-ou
 
 **Fix.** That change is undone, since the bug that it eased loses nothing. A start cannot tell such a copy from a true one beside an old disk.
 
-**Cost.** An acknowledgement again waits for three syncs in a row. Where the chip's file is on a slow disk too, racing writes reach their deadline sooner.
+**Cost.** An acknowledgement again waits for three syncs in a row. Where the chip's file is on a slow disk too, racing writes reach their deadline sooner. [A third block](../two-syncs.md) has since saved that sync.
 
 **Test.** The chip again has no way to write marks but `raise`, and the kernel's `no_mark_rises_for_a_write_that_was_not_synced` guards that. It is not new, and did not see the early write, which took another way.

@@ -15,7 +15,7 @@ A file of 0.2.0 is read with its twins, which the first change erases. If one of
 | Keep the pairs, and take a spoiled pair for lost marks. | One power cut can tear the pair on every box, and the vault would then stay closed for good. |
 | Write both pairs each time. | As many syncs, and twice the blocks. A return to 0.1.0 would leave stale twins. |
 
-**Cost.** Three syncs in a row before each acknowledgement, where there were two.
+**Cost.** Three syncs in a row before each acknowledgement, where there were two. [A third block](../two-syncs.md) has since saved one.
 
 **What is left.** A file that 0.2.0 wrote last, and that is cut short before its twins, is byte for byte a file of 0.1.0. Its first start cannot tell that it had a keyring, or a later copy if that is spoiled too.
 
