@@ -58,6 +58,8 @@ We did not take one `syncfs` for every start. It waits for every other writer on
 
 Five boxes went through 80 faults in 100 s, at 150 calls a second. The soak allows a box 5 s to come back. It now reports the time of a sync, and of each start until its box votes.
 
+With no delay, and with 20 ms more for each sync, none of about 19,800 owed calls failed, and a box voted within 3.5 s of a start that needed no reopening. An earlier run with 20 ms shared its cores with other fleets. It failed 21, of which six came after the last fault, and we did not trace them.
+
 **With 100 ms more for each sync it still fails:** 3,142 of 19,666 owed calls failed, and the vault closed once without need, where 0.3.0 closed twice. A start took 7 s to a vote, where it had taken 32. The start that closed the vault went like this:
 
 | seconds after the start | |
