@@ -35,6 +35,14 @@ All runs were on four cores of a machine that other work kept full. So trust the
 | 0.3.0 | 124 | 209 | 4.2, and 4.5 on a quieter machine |
 | two syncs | 113 | 169 | 2.8 |
 
+| added to a sync, ms | 0 | 5 | 10 | 20 |
+|---|---|---|---|---|
+| three syncs: median and p99, ms | 102, 126 | 124, 149 | 146, 171 | 185, 214 |
+| two syncs | 104, 127 | 116, 142 | 134, 163 | 159, 187 |
+| syncs that its median waits for | | 2.4 | 3.0 | 2.8 |
+
+Those two fleets ran side by side, for 7 s at each delay, and differed in other changes too.
+
 **45 boxes with syncs of 5 ms were not timed.** The one run starved, and its generator was 10 s late.
 
 | the journal's threads, for each job | system calls | CPU, files in memory | CPU, on a disk |
@@ -44,7 +52,7 @@ All runs were on four cores of a machine that other work kept full. So trust the
 
 That was three boxes and 600 recoveries a second. At 83 jobs a second, the second thread costs a box at most 0.4% of a core. Without it, the two files' syncs would be in series again.
 
-**An entry still waits for half of the job before it, but only if a job outlasts the leaders' beat.** That is by arithmetic. A box's entries come in one bundle each 12 ms. Two syncs of 5 ms end before the next, and three did not. That is why a fleet needs syncs under 5 ms, and `SyncsSlow` fires above it.
+**An entry still waits for half of the job before it, but only if a job outlasts the leaders' beat.** The 2.4 at 5 ms fits that. A box's entries come in one bundle each 12 ms. Two syncs of 5 ms end before the next, and three did not. That is why a fleet needs syncs under 5 ms, and `SyncsSlow` fires above it.
 
 Jobs cannot overlap on three blocks: the next intent would be at risk together with both final copies. Two intents in turn would allow it, and save half a sync on slow disks. But a start that finds both final copies spoiled could not choose between them. After a mere cut the higher is past the journal, and after damage the lower is stale. We did not build it.
 

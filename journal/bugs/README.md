@@ -526,10 +526,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 ## Untraced
 
 - [Faults that have no test yet](seen-and-not-traced.md) \*
+- [A box's memory keeps rising under a steady load](memory-keeps-rising.md) \*
 
 ## Tests
 
-- [A box's memory keeps rising under a steady load](memory-keeps-rising.md)
 - [The README's test command failed on a fresh machine](readme-tests-need-other-crates.md)
 - [Distant sites were tested with timers that no release has](far-sites-had-longer-timers.md)
 - [A port that was just leased is in use](leased-ports-in-use.md)

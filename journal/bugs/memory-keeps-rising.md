@@ -1,6 +1,6 @@
 # A box's memory keeps rising under a steady load
 
-**It was no leak.** Three bounded tables fill for far longer than the soak waits for its baseline.
+**This is open.** Three bounded tables explain the rise in live bytes. No run has yet shown that resident memory levels off on the release's allocator.
 
 **How it showed.** A reduced soak of 15 boxes failed its limit: the largest box went from 31,696 KiB to 59,612, and 57,272 was allowed. Release 0.2.0 grew as much.
 
@@ -30,14 +30,8 @@ At peak, 10 bytes for each recovery would be 1 GB an hour.
 
 We had overlooked the last two tables. The three make 97% of the rise in live bytes. Beyond those, resident memory grew by 9 bytes a call, and one `malloc_trim` gave most of that back.
 
-**On the release's allocator it levels off.** Three boxes on jemalloc were offered 2,800 calls a second, a tenth of their tries mistyped, on a busy machine. By arithmetic the last table was full after 24 minutes. Each figure is the mean of the three boxes over four minutes.
+**A run on jemalloc proved nothing.** Three boxes were offered 2,800 calls a second for 38 minutes, on four cores that other work shared. Their memory rose to about 215 MiB by minute 24, and stayed there. We first took that for the tables being full. But the report showed that the generator had been up to 136 s late, and that from minute 14 to 30 almost no call was served. Only 934,000 were in all, with no wrong answer. Repeat it on cores of its own, for some hours, and read `hushvault_ledger_table_bytes` and `hushvault_admission_table_bytes` beside it.
 
-| from minute | 0 | 4 | 8 | 12 | 16 | 20 | 24 | 28 | 32 | 36 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| resident, MiB | 106 | 150 | 167 | 170 | 189 | 217 | 213 | 211 | 217 | 220 |
+**The soak is mended.** A box now reports the size of those tables. The soak subtracts that from each box's resident memory, but never more than their bounds. Its limit for the rest is unchanged.
 
-The last mean is of two minutes, and single readings differed by 40 MiB. At 9 bytes a call, the 16 minutes after minute 22 would have added 22 MiB, and they added 3. A leak of 3 bytes a call would not have shown, and no run has lasted hours.
-
-**Fix.** A box now reports the size of those tables. The soak subtracts that from each box's resident memory, but never more than their bounds. Its limit for the rest is unchanged.
-
-**Test.** `a_table_excuses_its_own_size_and_no_more_than_its_bound`.
+**Test.** `a_table_excuses_its_own_size_and_no_more_than_its_bound`, for the soak's limit. The rise itself has none in CI, since it takes hours.
