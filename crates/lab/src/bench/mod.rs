@@ -10,6 +10,7 @@ mod enroll;
 mod faults;
 mod fill;
 mod floor;
+mod gaps;
 mod honest;
 mod hostile;
 mod lean;

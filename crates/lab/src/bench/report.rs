@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::audit::Audit;
 use super::calm::Calm;
+use super::gaps::Gaps;
 use super::soak::Soak;
 use super::summary::{ByCall, Summary};
 use super::table::Table;
@@ -47,6 +48,8 @@ pub struct PhaseReport {
     pub seconds: usize,
     pub offered_per_s: f64,
     pub served_per_s: f64,
+    #[serde(flatten)]
+    pub gaps: Gaps,
     #[serde(flatten)]
     pub recoveries: Figures,
     pub enroll_p99_ms: Option<f64>,
@@ -231,6 +234,7 @@ impl PhaseReport {
             seconds: phase.seconds,
             offered_per_s: rate(all.honest.total()),
             served_per_s: rate(all.served),
+            gaps: Gaps::of(seconds),
             recoveries: figures(&Second::all_recoveries),
             enroll_p99_ms: enrollments.p99_ms,
             calm: Calm::default(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use hushvault_map::Map;
 use serde::{Deserialize, Serialize};
 
+use super::gaps::PARTS;
 use super::part::Part;
 use super::soak::Readings;
 use super::target::Target;
@@ -91,6 +92,8 @@ pub struct Second {
     pub hostile_lag: Waits,
     /// Honest calls answered in this second.
     pub served: u64,
+    #[serde(default)]
+    pub served_by_part: [u64; PARTS],
     /// Hostile requests that were sent in this second.
     pub hostile_achieved: u64,
     /// Those of them that began with a freshly sealed `Open`.
@@ -264,6 +267,7 @@ impl AddAssign<&Second> for Second {
         self.datagrams += other.datagrams;
         self.connections += other.connections;
         self.served += other.served;
+        (self.served_by_part.iter_mut().zip(other.served_by_part)).for_each(|(own, it)| *own += it);
         self.hostile_achieved += other.hostile_achieved;
         self.hostile_opens += other.hostile_opens;
         self.gateway_cpu_us += other.gateway_cpu_us;

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use self::recovery::Recovery;
 use super::driver::{Driver, Phone};
+use super::gaps::PARTS;
 use super::lean::{Cast, FORESIGHT_S, HANDOVER, Lean};
 use super::lock;
 use super::people::{Person, Typed, stream};
@@ -405,8 +406,10 @@ impl Honest {
     fn note_answer(&self, due: f64, answer: &Answer) {
         self.clock
             .note(due, |second| second.honest.add(answer.got.into()));
-        self.clock.note(self.clock.now(), |second| {
-            second.served += u64::from(answer.is_answered())
+        let (now, served) = (self.clock.now(), u64::from(answer.is_answered()));
+        self.clock.note(now, |second| {
+            second.served += served;
+            second.served_by_part[(now * PARTS as f64) as usize % PARTS] += served;
         });
     }
 }
