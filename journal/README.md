@@ -122,6 +122,8 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [What applying a try costs](applying-a-try.md)
 - [Shorter pauses](short-pauses.md) when a leader or a site goes
 - [Wide links that lose packets](lossy-links.md)
+- [Bypassing a link that has just fallen silent](bypasses.md), at no cost in calm
+- [Quicker elections](quicker-elections.md) that keep the pre-vote and the timeout
 - [Bounding connections](connection-limits.md)
 - [Gateways prove a key](gateway-keys.md), in place of reputations
 - [Counting a pass in one place](counting-in-one-place.md), in place of gossip through the logs; and [counts that grow](counts-that-grow.md)

@@ -365,6 +365,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
 - [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
+- [Three boxes that were down passed for failing links](down-boxes-pass-for-a-stall.md)
+- [Everyone stopped when only one site reached the others](hub-says-no-majority.md)
+- [A dead leader's last append put off its election](late-append-undoes-a-hurry.md)
 - [One bad page kept a reopened majority from serving](lender-lags-behind-a-hole.md)
 - [A box that caught up waited for a neighbour with a slow disk](slow-neighbour-holds-up-a-fetch.md)
 - [Amendments made a box rest its TPM](amendments-make-a-tpm-rest.md)

@@ -448,7 +448,7 @@ impl World {
         self.cut_for_a_time(ways);
     }
 
-    /// The link from this machine's site to another.
+    /// The link from this machine's site to another, or all links but that site's.
     fn strike_a_link(&mut self, machine: usize) {
         let (own, all) = (self.site_of(machine), 0..self.machines.len());
         let (here, elsewhere): (Vec<_>, Vec<_>) = all.partition(|it| self.site_of(*it) == own);
@@ -464,6 +464,14 @@ impl World {
         }
         let mut ways = self.ways_around(&here);
         ways.retain(|&(from, to)| self.site_of(from) == other || self.site_of(to) == other);
+        match self.dice.below(4) {
+            0 => ways.retain(|&(from, _)| self.site_of(from) == other),
+            1 => {
+                ways = Vec::from_iter(elsewhere.iter().flat_map(|it| self.ways_out_of(&[*it])));
+                ways.retain(|&(from, to)| ![own, self.site_of(from)].contains(&self.site_of(to)));
+            }
+            _ => {}
+        }
         self.cut_for_a_time(ways);
     }
 

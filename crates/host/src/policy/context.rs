@@ -5,6 +5,7 @@ use std::ops::Deref;
 use super::links::Links;
 use super::messages::{LogMessage, Message};
 use super::room::Room;
+use super::silences::Silences;
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
 use super::words::Notice;
@@ -41,11 +42,12 @@ pub struct Shared {
     /// For each log, the peer of each request for pages that is on its way.
     pub lenders: [Vec<Seat>; LOGS],
     pub links: Links,
+    pub silences: Silences,
     pub room: Room<StoreJob>,
 }
 
 pub struct Context<'a> {
-    situation: &'a Situation,
+    pub situation: &'a Situation,
     pub shared: &'a mut Shared,
 }
 
@@ -70,10 +72,20 @@ impl Context<'_> {
 
     /// The vault's frames go round a link that is not sound. A host's own are about that link, or can go elsewhere.
     pub fn send(&mut self, to: Seat, frame: Wire) {
+        if frame.for_host().is_some() {
+            return self.send_directly(to, frame);
+        }
         let detour = self.shared.links.detour(self, to);
-        match detour.filter(|_| frame.for_host().is_none()) {
-            Some(between) => self.send_directly(between, frame.detour(self.me.seat(), to)),
-            None => self.send_directly(to, frame),
+        let bypass = self.shared.silences.bypass(self, to);
+        for between in detour
+            .into_iter()
+            .chain(bypass.filter(|_| bypass != detour))
+        {
+            self.send_directly(between, frame.clone().detour(self.me.seat(), to));
+        }
+        if detour.is_none() {
+            self.shared.silences.keep(self.situation, to, &frame);
+            self.send_directly(to, frame);
         }
     }
 

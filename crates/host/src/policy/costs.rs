@@ -51,7 +51,7 @@ impl Cost {
         self.0 = self.0 - self.0 / AVERAGE_TICKS + Self::of_ticks(ticks).0 / AVERAGE_TICKS;
     }
 
-    fn plus(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         Self(self.0.saturating_add(other.0))
     }
 }
@@ -60,6 +60,10 @@ impl Costs {
     pub fn new(links: Cost, syncs: Cost) -> Self {
         let whole = links.plus(syncs);
         Self { links, whole }
+    }
+
+    pub fn links(self) -> Cost {
+        self.links
     }
 
     pub fn are_finite(self) -> bool {

@@ -56,6 +56,12 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
     }
 
     fn pass_on(&mut self, event: kernel::Event) {
+        if let kernel::Event::Frame(from, _) = event
+            && !self.vault.situation().is_in_this_site(from)
+        {
+            let now = self.vault.now();
+            self.policy().shared.silences.hear(now, from);
+        }
         match &event {
             kernel::Event::Frame(from, frame) if let Some(message) = frame.for_host() => {
                 return self.receive(*from, message);

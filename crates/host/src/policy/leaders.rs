@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::context::Context;
 use super::costs::Grade;
-use super::tuning::{HANDOVER_TICKS, LINK_REPORT_TICKS, POOR_TICKS, SETTLE_TICKS};
+use super::tuning::{ELECTION_TICKS, HANDOVER_TICKS, LINK_REPORT_TICKS, POOR_TICKS, SETTLE_TICKS};
 use super::words::Notice;
 use crate::kernel::governance::Charter;
 use crate::kernel::host::{Follower, Lead};
@@ -39,7 +39,11 @@ impl Leaders {
             Grade::Poor => self.poor_for + gap.min(cx.ticks(LINK_REPORT_TICKS)),
             _ => Duration::ZERO,
         };
-        let must_go = self.poor_for > cx.ticks(2 * POOR_TICKS);
+        // The heartbeats of a leader that hears no other site only put the election off. Raft takes up to twice as long.
+        let is_deaf = cx.shared.silences.deaf_ticks > ELECTION_TICKS as u32
+            && !cx.within(SETTLE_TICKS, self.last_handover)
+            && cx.peers().filter(|it| cx.is_in_this_site(*it)).count() + 1 < cx.charter.majority();
+        let must_go = is_deaf || self.poor_for > cx.ticks(2 * POOR_TICKS);
         if must_go {
             cx.notice(Notice::SteppingDown(log));
         }

@@ -21,6 +21,27 @@ pub enum Message {
         phase_us: u64,
     },
     Links(Report),
+    /// From format 7 on.
+    Silence(Silence),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Silence {
+    /// Nothing has come that the sender sent between these times, by its own clock. A third box passes this on.
+    Complaint {
+        receiver: Seat,
+        sender: Seat,
+        since: Duration,
+        until: Duration,
+    },
+    /// The sender had sent nothing.
+    Idle,
+    /// To neighbours: frames for that site have been lost for so long, and this box can pass copies on.
+    Bypass {
+        site: u8,
+        via: Seat,
+        lasted: Duration,
+    },
 }
 
 /// How the sender's links stand. Times are in ticks.
@@ -84,7 +105,7 @@ impl Message {
     pub fn log(&self) -> usize {
         match self {
             Self::Log(log, _) => usize::from(*log),
-            Self::AskPhase { .. } | Self::Phase { .. } | Self::Links(_) => 0,
+            Self::AskPhase { .. } | Self::Phase { .. } | Self::Links(_) | Self::Silence(_) => 0,
         }
     }
 }

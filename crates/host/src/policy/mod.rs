@@ -7,6 +7,7 @@
 //! | `beat` | when the leaders cut their entries |
 //! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
 //! | `links` | which links are sound, and the detours round the others |
+//! | `silences` | the quick way round a link that has just fallen silent |
 //! | `pacing` | how fast a leader sends to followers that lag |
 //! | `costs` | how well a box would lead |
 //! | `leaders`, `candidates` | who should lead, and who stands for election first |
@@ -30,6 +31,7 @@ mod pacing;
 mod relay;
 mod room;
 mod routes;
+mod silences;
 pub mod tuning;
 mod upkeep;
 mod words;
@@ -47,7 +49,7 @@ use self::costs::Grade;
 pub use self::engine::{Contacts, Engine, Event};
 use self::leaders::Leaders;
 pub use self::leaders::succession;
-pub use self::messages::{LogMessage, Message, Pages, Report, Want};
+pub use self::messages::{LogMessage, Message, Pages, Report, Silence, Want};
 use self::pacing::Pacing;
 use self::relay::Relay;
 use self::routes::{Relayed, Routes};
@@ -55,6 +57,7 @@ use self::tuning::CALLS_TICKS;
 use self::upkeep::Upkeep;
 pub use self::upkeep::store::Job;
 pub use self::words::Notice;
+use crate::kernel::formats::AFTER_0_3_0;
 use crate::kernel::host::{self, Candidacy, Host, Lead, Pace, Repairs};
 use crate::kernel::order::Incarnation;
 use crate::kernel::{self, Files, Parcel, Seat, Situation, Wire};
@@ -135,6 +138,7 @@ impl Policy {
             Message::Log(_, LogMessage::Digests(its)) => log.comparing.hear(cx, &files, from, &its),
             Message::Log(_, message) => log.upkeep.receive(cx, files, from, message),
             Message::Links(report) => cx.shared.links.hear(at.now, from, report),
+            Message::Silence(message) => silences::receive(cx, from, message),
             Message::AskPhase { asked_us } => self.beat.tell(cx, from, asked_us),
             Message::Phase { asked_us, phase_us } => self.beat.learn(cx, from, asked_us, phase_us),
         }
@@ -223,6 +227,7 @@ impl Host for Policy {
             }
             host::Effect::Tick => {
                 self.beat.keep(cx);
+                silences::tick(cx);
                 for (to, report) in cx.shared.links.tick(at) {
                     cx.send(to, Wire::of_host(&Message::Links(report)));
                 }
@@ -284,6 +289,7 @@ impl Host for Policy {
     fn tick_files(&mut self, at: &Situation, files: Files) {
         let cx = &mut self.shared.at(at);
         let log = &mut self.logs[files.log()];
+        cx.shared.silences.may_complain |= files.format() >= AFTER_0_3_0;
         log.comparing.tick(cx, &files);
         log.upkeep.tick(cx, files);
     }

@@ -7,13 +7,17 @@ use std::time::Duration;
 use hushvault_protocol::GUESSES;
 
 use crate::kernel::segments::PAGE;
-pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME};
-use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
+pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, ELECTION_TICKS, LONGEST_TRIP_TICKS, MAX_FRAME};
+use crate::kernel::tuning::{MISSED_TICKS, OUTCOME_TICKS, Tuning};
 
 // Elections and replication.
 
 /// A box without a leader says this often where its log ends.
 pub const CANDIDACY_TICKS: u32 = 15;
+/// The rest of the election timeout, once a silent leader has been missed. It may only have paused.
+pub const GRACE_TICKS: usize = ELECTION_TICKS - MISSED_TICKS;
+/// Between candidates whose round trips to a majority differ by no more, the succession decides.
+pub const NEAR_TICKS: u32 = 2;
 /// A box must have settled for this long before it is given a log or a relay's work, and so must a
 /// leader before it hands a log on.
 pub const SETTLE_TICKS: u32 = 100;
@@ -50,6 +54,26 @@ pub const SOUND_LINK_TICKS: u32 = 80;
 pub const FRESH_CONTACT_TICKS: u32 = 300;
 /// Over a slower link than this a handover would time out. Its box is the last choice for a relay or a detour.
 pub const SLOW_LINK_TICKS: u32 = LONGEST_TRIP_TICKS + 2;
+
+// Silences.
+
+/// A stream of frames is steady once it has gone so long with no longer gap than an idle leader leaves.
+pub const STEADY_TICKS: u32 = 24;
+pub const STEADY_GAP_TICKS: u32 = 6;
+/// The best reading of a peer's clock is worth this much less at each report, so that a longer path is followed.
+pub const CLOCK_AGING: Duration = Duration::from_millis(2);
+/// A report that seems so late is from a new start.
+pub const NEW_CLOCK: Duration = Duration::from_secs(5);
+/// A stream's receiver complains when a gap is this much longer than usual, and then this often.
+pub const SUSPICION_TICKS: u32 = 4;
+pub const COMPLAINT_TICKS: u32 = 5;
+/// A lost packet stalls a link for a round trip. A silence of this length, counted until the complaint has come, is more.
+pub const BROKEN_TICKS: u32 = 14;
+/// The longest that complaints go on, and that a bypass outlasts the last. By then all know which links are sound.
+pub const BYPASS_TICKS: u32 = SOUND_LINK_TICKS + LINK_REPORT_TICKS;
+/// What has gone on a wide link is kept until a complaint could have come, and up to a second of a log at peak.
+pub const KEPT_FRAME_TICKS: u32 = STEADY_GAP_TICKS + SUSPICION_TICKS + LONGEST_TRIP_TICKS;
+pub const KEPT_FRAME_BYTES: usize = 1 << 20;
 
 // Costs.
 

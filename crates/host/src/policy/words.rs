@@ -13,6 +13,10 @@ pub enum Notice {
         to: Seat,
     },
     SteppingDown(usize),
+    Bypassing {
+        site: u8,
+        via: Seat,
+    },
     DamagedRecords {
         log: usize,
         count: usize,
@@ -52,7 +56,10 @@ impl Notice {
     /// Whether an operator should look.
     pub fn is_trouble(&self) -> bool {
         let Self::Vault(notice) = self else {
-            return !matches!(self, Self::HandingOver { .. } | Self::Rebuilding { .. });
+            return !matches!(
+                self,
+                Self::HandingOver { .. } | Self::Bypassing { .. } | Self::Rebuilding { .. }
+            );
         };
         matches!(
             notice,
@@ -78,6 +85,9 @@ impl fmt::Display for Notice {
             Self::SteppingDown(log) => format!(
                 "giving up log {log}, since this box's disk or its links to a majority are slow, or they are cut; check both"
             ),
+            Self::Bypassing { site, via } => {
+                format!("frames for site {site} are overdue; sending copies through box {via}")
+            }
             Self::DamagedRecords { log, count } => format!(
                 "{count} segments of log {log} are damaged; mending them from peers"
             ),

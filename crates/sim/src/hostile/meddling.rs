@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hushvault_box::policy::{Cost, LogMessage, Message, Pages, Report, Want};
+use hushvault_box::policy::{Cost, LogMessage, Message, Pages, Report, Silence, Want};
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::{Event, LOGS, Seat, Wire};
 
@@ -110,6 +110,24 @@ impl World {
             count: b,
         };
         let message = match self.dice.below(8) {
+            0 if self.dice.chance(0.7) => {
+                let [receiver, sender] = self.dice.bytes().map(|seat| seat % 8);
+                let (since, until) = (Duration::from_secs(a), Duration::from_secs(b));
+                return Message::Silence(self.dice.pick(&[
+                    Silence::Complaint {
+                        receiver,
+                        sender,
+                        since,
+                        until,
+                    },
+                    Silence::Idle,
+                    Silence::Bypass {
+                        site: receiver,
+                        via: sender,
+                        lasted: until,
+                    },
+                ]));
+            }
             0 => return Message::AskPhase { asked_us: a },
             1 => {
                 return Message::Phase {

@@ -7,6 +7,8 @@
 mod crowd;
 #[cfg(test)]
 mod deaths;
+#[cfg(test)]
+mod gaps;
 mod processor;
 mod uplink;
 #[cfg(test)]

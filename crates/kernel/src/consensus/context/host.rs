@@ -29,7 +29,7 @@ pub trait Host: 'static {
 
     /// Asked of a leader at each tick.
     fn pace(&mut self, at: &Situation, log: Lead) -> Vec<(Incarnation, Pace)>;
-    /// How many ticks past the election timeout this box should leave for others to stand.
+    /// How many ticks this box, which misses its leader, should leave for others to stand.
     fn wait_to_stand(&mut self, at: &Situation, log: Candidacy) -> usize;
     /// Whether to back that candidate at once. Otherwise it must wait for `RELUCTANCE_TICKS`.
     fn is_fit_to_lead(&self, at: &Situation, seat: Seat) -> bool;
@@ -119,6 +119,8 @@ pub struct Candidacy {
     pub field: Vec<Seat>,
     /// The last leader that had a majority.
     pub lost: Option<Seat>,
+    /// It has neither stood nor voted since it heard a leader.
+    pub is_first_try: bool,
 }
 
 /// How one log's files stand, on the host's word.

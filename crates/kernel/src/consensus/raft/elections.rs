@@ -48,6 +48,7 @@ impl Node {
             presumed_end: if is_in_era { end } else { Position::GENESIS },
             field: seats.into_iter().filter(could_stand).collect(),
             lost,
+            is_first_try: self.leader().is_some(),
         };
         cx.host
             .wait_to_stand(&cx.situation, candidacy)
@@ -101,8 +102,10 @@ impl Node {
         }
     }
 
-    /// The leader's link has closed, so there is no need to wait for its silence.
-    pub fn hurry(&mut self) {
-        self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
+    /// A follower misses its leader after so many ticks of silence. Raft alone would wait the whole timeout.
+    pub fn miss_the_leader_after(&mut self, ticks: usize) {
+        if self.leader().is_some() && !self.leads() && self.raw.raft.election_elapsed >= ticks {
+            self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
+        }
     }
 }

@@ -45,7 +45,7 @@ pub(crate) use self::seats::Joiners;
 pub(crate) use self::touch::Touch;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
-use crate::base::tuning::RELUCTANCE_TICKS;
+use crate::base::tuning::{MISSED_TICKS, RELUCTANCE_TICKS};
 use crate::consensus::context::Context;
 use crate::consensus::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, RaftFrame};
 use crate::consensus::journal::salvage::Salvage;
@@ -162,6 +162,10 @@ impl Consensus {
         }
         self.node.yield_to_a_rival(cx, &frame);
         self.node.step(frame);
+        // A relay may still have held a dead leader's last appends.
+        if leads && self.seems_dead(cx, from.seat()) {
+            self.node.miss_the_leader_after(0);
+        }
         if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
             leader.heard.note(cx, from.raft_id());
             leader.saved.insert(from.raft_id(), saved);
@@ -233,7 +237,7 @@ impl Consensus {
             self.unlinked_at = Some(cx.now);
         }
         if self.node.leader() == Some(seat) {
-            self.node.hurry();
+            self.node.miss_the_leader_after(0);
         }
     }
 }
@@ -242,6 +246,7 @@ impl Consensus {
 /// snapshot promises a ledger that reaches it.
 impl Consensus {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
+        self.node.miss_the_leader_after(MISSED_TICKS);
         let lost = self.contact.map(|(leader, _)| leader);
         let wait = || self.node.wait_to_stand(cx, joiners, lost);
         self.node.tick(self.node.is_overdue().then(wait));
@@ -447,14 +452,17 @@ impl Consensus {
         })
     }
 
+    /// A leader whose link has just closed has probably died. One that is still heard later on comes by a detour.
+    fn seems_dead(&self, cx: &Context, leader: Seat) -> bool {
+        (self.unlinked_at).is_some_and(|at| Touch::since(cx, at) <= Touch::Late)
+            && !(leader == cx.me.seat() || cx.linked.contains(&leader))
+    }
+
     pub fn reach(&self, cx: &Context) -> Reach {
-        // A leader whose link has just closed has probably died. One that is still heard later on comes by a detour.
-        let is_dead = (self.unlinked_at).is_some_and(|at| Touch::since(cx, at) <= Touch::Late);
-        let linked = |it: &Seat| *it == cx.me.seat() || cx.linked.contains(it) || !is_dead;
         let leader = self
             .node
             .leader_or_heir()
-            .filter(linked)
+            .filter(|it| !self.seems_dead(cx, *it))
             .filter(|_| self.touch(cx, cx.now) == Touch::Close);
         match leader {
             None => Reach::Lost,

@@ -1,0 +1,35 @@
+# Bypassing a link that has just fallen silent
+
+**The problem.** Boxes judge their links by reports, twice a second, and a silent link counted as sound for 1.6 s. A cut between two sites stalled two logs there for that long.
+When only one site reached the others, [everyone stopped](bugs/hub-says-no-majority.md).
+
+## Options
+
+| option | |
+|---|---|
+| Report every 60 ms, and go round after 200 ms of silence. | A prototype, never committed. It cured the hub, for a tenth more CPU on 15 boxes. Reports go from all to all, so on 45 they would be 33,000 frames a second. |
+| Put an echo on every frame. | Not built. It changes every frame, and still says nothing of a link that carries none. |
+| Serve while any one log is heard. | A prototype. The hub's worst second had 64 to 74% served, and it weakens the prompt refusal. |
+| **The receiver complains when a steady stream stops, and the sender checks.** | No frame in calm. [`silences.rs`](../crates/host/src/policy/silences.rs) has the rule. |
+
+Four choices within it, all made on paper:
+
+- **Only the sender knows whether anything was lost.** The complaint gives the silence by the sender's own clock. A box that had paused, or had nothing to say, finds no frame in that span, and answers so. That is why suspicion may come after 80 ms.
+- **A bypass carries copies.** The first design moved the frames. It needed pulses on the old link to see it flap, and a second resend so that frames did not overtake each other on their return. And one host could have forged complaints, drawn a leader's frames to itself, and dropped them.
+- **What may be lost is sent again at once.** Raft would need two round trips to find the gap, and a proposer waits longer still.
+- **A whole site goes round together.** Within 160 ms a leader gives up a silent relay, and sends on links that had no stream to complain of.
+
+A link that stays cut is left to the reports, as before. So is one within a site.
+
+## Figures
+
+@@FIGURES
+
+## What it costs, and what is left
+
+- While a bypass is open and the link works, frames between those two sites arrive twice, and so may a batch in a log. It stays open for twice the silence, and 2.1 s at most.
+- A lost packet can stall a link for long enough to open one. **We did not measure links that lose packets.**
+- A box keeps the last 560 ms of what it has sent on each wide link, and at most 1 MiB of it.
+- Release 0.3.0 cannot read a complaint, so none is sent before format 7.
+- With São Paulo as the hub, Singapore is half a second from all the others. In the simulator one box there still refused calls for 120 ms.
+- A leader that reaches its majority only through the hub hands its log to the hub after 1.5 s, as before. That is now the hub's longest gap on the world map.

@@ -1,0 +1,30 @@
+# Quicker elections that keep the pre-vote and the timeout
+
+**The problem.** Every wrong password waits while any log has no leader. When two sites died on the world map, that was up to 1.3 s. Traces showed four causes.
+
+| cause | change |
+|---|---|
+| [A late append undid the hurry](bugs/late-append-undoes-a-hurry.md) that a closed link begins. | It no longer does. |
+| The succession put a far site first. Its log was short, and the others then took turns of two round trips. | The longest log that has been heard of goes first. Between equals, a dead leader's neighbour does, or else a box near a majority. |
+| Boxes waited 440 ms for a silent leader, then for each other's word, and then held the pre-vote. | They speak after 240 ms. The pre-vote is timed to end at 440, so the vote begins no sooner than the wait used to end. |
+| A leader that heard nothing sent heartbeats for up to 800 ms. | It steps down after 400 ms without a frame from any other site. |
+
+None of this touches how votes are counted, and no frame is new. So it works beside release 0.3.0, whose boxes merely speak later.
+
+## What we did not take from the prototype
+
+A prototype halved the wait: 0.31 s for a paused site on the even map, and 0.35 to 0.45 s for two deaths on the world map. It was never committed.
+
+- **It stood after 160 ms of silence.** A stall of the machine then cost an election, and so would a pause of 0.3 s, which costs none today. Each term also wears a TPM.
+- **It skipped the pre-vote, on the host's word that a majority missed the leader.** That is safe for the log. But one lying host could then raise its box's term, and depose a sound leader every second. Keeping the pre-vote costs half a round trip after a death, and nothing after a silence.
+
+## Figures
+
+@@FIGURES
+
+## Wrong guesses
+
+- **Any box with the longest log will do.** With two sites paused on the world map, São Paulo went first, and needed Singapore's vote. The log stood still for 1.6 s. Hence the preference for a near box.
+- **A leader is deaf if each of its open links is silent.** Where links stall and close by chance, the few that were open had often just been stalled. Lossy leaders stepped down in the first second, before any grade showed, and [lossy boxes won](bugs/lossy-boxes-win-elections.md) in 4 of 141 seeds. Any frame at all now counts.
+- **Bypasses cannot harm an election.** They carry a lossy candidate's requests too, and such boxes won in 3 of 124 seeds. But a bypass also proves that links are failing and not boxes, so candidates now wait while several are needed.
+- **Our first measure of a gap was the time between two entries.** A log that is led far from home gets no tries, so every death seemed to cost 0.85 s. The test now keeps each log busy.
