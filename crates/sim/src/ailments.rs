@@ -332,14 +332,16 @@ pub mod tests {
             world.keep_busy(&[0, 3, 4], seconds(1)).unwrap();
 
             let began = world.now();
-            // After the full disks, chance has chosen the leaders. Box 0 reports them, so it must not lag.
+            // After the full disks, chance has chosen the leaders. A box that does not lag reports them.
             let leads = |it: &usize| leaders(&world).iter().any(|log| log.0 == Some(*it as u8));
-            let lagging = Vec::from_iter((1..5).filter(leads).take(2));
+            let lagging = Vec::from_iter((0..5).rev().filter(leads).take(2));
             let well = Vec::from_iter((0..5).filter(|it| !lagging.contains(it)));
-            let is_well_led =
-                |it: &(Option<u8>, _)| it.0.is_some_and(|it| well.contains(&it.into()));
+            let is_well_led = |world: &World| {
+                let logs = world.status(well[0]).unwrap().logs;
+                (logs.iter()).all(|it| it.leader.is_some_and(|it| well.contains(&it.into())))
+            };
             assert_eq!(lagging.len(), 2);
-            while !leaders(&world).iter().all(is_well_led) && world.now() < began + seconds(20) {
+            while !is_well_led(&world) && world.now() < began + seconds(20) {
                 let lag = (world.now() - began) * 15 / 100;
                 lagging.iter().for_each(|it| world.network.lags[*it] = lag);
                 world.keep_busy(&well, millis(100)).unwrap();
