@@ -23,7 +23,14 @@ A link that stays cut is left to the reports, as before. So is one within a site
 
 ## Figures
 
-@@FIGURES
+The simulator ran 15 boxes at a tenth of peak, four seeds on each map (`load/gaps.rs`). This is the longest that any box applied nothing of some log, in ms.
+
+| | even, before | after | world, before | after |
+|---|---|---|---|---|
+| a link cut | 990 to 1,270 | 140 to 170 | 1,400 to 1,940 | 140 to 290 |
+| cut one way | 1,470 to 1,760 | 150 to 170 | 1,500 to 2,040 | 130 to 260 |
+| flapping | 180 to 1,020 | 150 to 170 | 500 to 1,600 | 140 to 440 |
+| one hub | 1,570 to 1,780 | 260 to 290 | 1,990 to 2,300 | 420 to 690 |
 
 ## What it costs, and what is left
 

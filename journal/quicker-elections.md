@@ -20,7 +20,16 @@ A prototype halved the wait: 0.31 s for a paused site on the even map, and 0.35 
 
 ## Figures
 
-@@FIGURES
+The simulator ran 15 boxes at a tenth of peak, four seeds on each map (`load/gaps.rs`). This is the longest that any box applied nothing of some log, in ms. It includes the new leader's first commit, and the news of that.
+
+| | even | world |
+|---|---|---|
+| a leader dies | 280 to 350 | 400 to 650 |
+| two sites die | 310 to 330 | 370 to 760 |
+| a site falls silent | 620 to 640 | 670 to 970 |
+| two do | 630 to 660 | 690 to 1,140 |
+| a site hears nothing | 1,020 to 1,050 | 1,120 to 1,410 |
+| the same, before | 1,370 to 1,570 | 1,700 to 1,980 |
 
 ## Wrong guesses
 
