@@ -31,6 +31,16 @@ The simulator ran 15 boxes at a tenth of peak, four seeds on each map (`load/gap
 | a site hears nothing | 1,020 to 1,050 | 1,120 to 1,410 |
 | the same, before | 1,370 to 1,570 | 1,700 to 1,980 |
 
+Real processes ran `lost-sites.toml` on 15 boxes and the world map, at 1,150 calls a second. Each build ran once, on an overloaded machine, with the generator up to 124 ms late. No call failed.
+
+| | no leader, s: before | after | worst second's share: before | after |
+|---|---|---|---|---|
+| a site paused | 0.96 | 0.79 | 0.64 | 0.73 |
+| two paused | 1.11 | 0.88 | 0.46 | 0.44 |
+| two killed | 1.13 | 0.64 | 0.49 | 0.59 |
+
+**Two aims are missed on that map:** 0.6 s for two deaths, and half served when two sites fall silent. The three sites that are left need each other's votes, so a pre-vote and a vote take two of their longest round trips.
+
 ## Wrong guesses
 
 - **Any box with the longest log will do.** With two sites paused on the world map, São Paulo went first, and needed Singapore's vote. The log stood still for 1.6 s. Hence the preference for a near box.

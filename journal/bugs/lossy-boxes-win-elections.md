@@ -68,3 +68,5 @@ Only an overdue report counted as a stall. A link that closes and opens anew is 
 **Tests.** `boxes_on_lossy_links_win_no_election`, seed 829 in `no_box_whose_links_have_just_begun_to_stall_is_handed_a_log`, and `closed_links_are_a_stall_only_if_they_lead_to_most_sites_and_only_for_a_while`.
 
 **What is left.** Two of those four seeds, 111 and 735, still have such a leader, by another way, which is not traced: each won before any poor leader had handed over. Seed 658 now has none. `boxes_on_lossy_links_win_no_election_in_many_more_seeds` is expected to fail, and takes too long for CI.
+
+**Since [bypasses](../bypasses.md),** a candidate also waits while links to several sites are proved to fail. No lossy box won in 41 seeds, among them all that are named here but 658. The 1,000 seeds have not been run again, so this stays open.
