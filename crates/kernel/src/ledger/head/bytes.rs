@@ -11,7 +11,7 @@
 //! | about 16, after any change | the [`Past`], and the record's version |
 //! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
 //! | 1 until a write is settled, from format 6 on | what the feed has yet to tell |
-//! | about 4, and never beside a write that is not settled | the index at which it was dated |
+//! | about 4, once it has left or is locked, on TPMs | the index at which it was dated |
 
 use hushvault_protocol::{EnrollmentId, GUESSES};
 use serde::Serialize;
@@ -56,7 +56,9 @@ impl Head {
         self.transit.iter().for_each(|it| put(&mut bytes, it));
         if let Some(past) = &self.past {
             put(&mut bytes, &(past, self.record.unwrap_or_default()));
-            bytes.extend((!self.untold.is_empty()).then_some(self.untold.0));
+            // A lockout leaves a write unsettled for good, and a date must not be read as this byte.
+            let precedes_a_date = past.unsettled.is_some() && self.dated.is_some();
+            bytes.extend((!self.untold.is_empty() || precedes_a_date).then_some(self.untold.0));
         }
         self.dated.iter().for_each(|it| put(&mut bytes, it));
         bytes

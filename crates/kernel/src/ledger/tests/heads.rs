@@ -113,10 +113,12 @@ fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
         (head.past.as_mut().unwrap().unsettled, head.untold.0) = (None, 0);
         assert!(head.to_bytes().len() <= bytes.len());
 
-        // Nor is such a head dated.
+        // Only a head with ten tallies is dated beside one.
+        let change = crate::ledger::versions::Maker::Change { by, from };
+        head.past.as_mut().unwrap().unsettled = Some(change).filter(|_| count == 10);
         head.transit = head.parking().map(|it| Transit::Left(it.voucher.1));
         (head.record, head.dated) = (None, Some(u64::MAX));
-        assert!(head.to_bytes().len() <= bytes.len());
+        assert!(head.to_bytes().len() <= u8::MAX.into());
         let again = Head::from_bytes(head.account, head.now, &head.to_bytes());
         assert_eq!(again.unwrap().dated, head.dated);
     }
