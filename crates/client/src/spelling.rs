@@ -16,17 +16,6 @@ pub fn spelt(typed: &str, spelling: Spelling) -> Zeroizing<String> {
         Spelling::Folded => {
             // Letters are taken apart first and put together last, so folding again changes nothing.
             let parts = secret(|| as_in_unicode_14(typed, |it| it.nfkd()).filter_map(folded));
-            let is_french = |at: usize| {
-                parts[at..]
-                    .trim_start_matches(' ')
-                    .starts_with(['?', '!', ':', ';'])
-            };
-            let kept = || {
-                parts
-                    .char_indices()
-                    .filter(|(at, it)| *it != ' ' || !is_french(*at))
-            };
-            let parts = secret(|| kept().map(|(_, it)| it));
             spelt(parts.trim_matches(' '), Spelling::Nfkc)
         }
     }
