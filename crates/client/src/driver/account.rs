@@ -109,7 +109,6 @@ impl Account {
     /// For an app that stores the receipt itself. `keep` gets it before a write leaves the phone, and must have stored
     /// it when it returns. Give the last one to each later account, by [`restore_receipt`](Self::restore_receipt).
     pub fn on_receipt(&mut self, keep: impl FnMut(&str) + Send + 'static) {
-        self.anchor_at([0; _]);
         self.receipts.set_callback(Box::new(keep));
         self.save_receipts();
     }

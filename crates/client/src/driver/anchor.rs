@@ -61,7 +61,10 @@ impl AnchorFile {
         if file.metadata()?.len() >= ANCHOR_BYTES as u64 {
             return Ok(());
         }
-        let anchor = [0; ANCHOR_BYTES];
+        let anchor = match self.verdicts.lock().unstored.contains(&self.path) {
+            true => [0; ANCHOR_BYTES],
+            false => rand::random(),
+        };
         // A hole needs no room, and keeps the anchor at zero once there is some.
         (file.write_all(&anchor)).or_else(|_| file.set_len(ANCHOR_BYTES as u64))?;
         file.sync_all()
@@ -81,7 +84,7 @@ impl AnchorFile {
 
     fn remove_unless_used_since(&mut self, mark: Option<Mark>) {
         if mark.is_some_and(|it| it.is_none() || it == self.read(ANCHOR_BYTES).ok()) {
-            fs::write(&self.path, rand::random::<[u8; ANCHOR_BYTES]>()).ok();
+            self.remove();
         }
     }
 }
