@@ -60,8 +60,9 @@ None of this was measured. An anchored try costs its box one more multiplication
 ## What is left
 
 - Before format 7, a new app has no protection across a restart. With boxes of 0.3.0 its first try under each ticket also takes one more round trip.
-- An app that keeps receipts itself has no anchor.
-- If not even an empty file can be made, or a browser's storage is full, the anchor is zero only until there is room. A typo then costs once more. While it lasts, one wrong password never locks the account.
-- A move makes another record, so a typo costs again there.
+- An app that keeps receipts itself has no anchor, unless it names a folder too.
+- If not even an empty file can be made, or a browser's storage is full, the anchor is zero. The process remembers that until a verdict is seen. If it ends first, and room appears, a typo costs once more. While there is none, one wrong password never locks the account.
+- **Why those two stay.** A phone that has stored nothing sends what a new phone sends, so the fleet spares both or neither. "Try one anchor for every phone that has stored none" spared both, and was reverted: twelve phones that tried one wrong password each heard `wrong` with nine left, though promise 2 has each such try cost a guess. On paper, a second offset could spare only the typos of phones that stored nothing, at one more multiplication in nearly every recovery. And an anchor could ride in the app's receipt, but apps take any receipt for a write in doubt.
+- A move makes another record, so a typo costs again there. The new fleet cannot know it: the password is stretched with each fleet's own salt, and a tag takes the old fleet's key. Nor may the old fleet say whether a text was a typo, since after the leaving it could charge nothing for that test.
 - A lane's tombstones keep their tags, but not while their account cannot be read after a rollback of home alone. A typo that two lanes held at once may then be counted twice.
 - A typo that got no answer is not refunded to the fleet's allowance, since the phone no longer has its share.

@@ -28,12 +28,13 @@ This is from our knowledge of the systems. We ran no phone. Fields that hide the
 
 ## Options
 
-Only the last was built.
+Only the last was kept.
 
 | option | why not |
 |---|---|
 | A third spelling, with its own pepper check | An app of 0.3.0 is denied on every such record. |
 | Fold more under the present check | A record that was enrolled with a long dash holds one hyphen, and the same text would now be two. |
+| Fold away a space before `?!:;` | Built as "Try folding away the space that French puts before a mark", and reverted. A new `plum-tree-41!` then opened from a French keyboard. But a record that 0.3.0 had enrolled from one heard `wrong` for its own text. |
 | Store the plain keys for smart text | An app of 0.3.0 with the same smart text is then wrong. |
 | Try both readings, or store two verifiers | One try tests two passwords, or the second is a guess. |
 | Refuse a *try* that has smart text, unsent | It spares whoever enrolled plain text, and stops whoever enrolled on that very keyboard, which works today and is the commoner case. For guillemets no other text opens the record. |
@@ -41,6 +42,10 @@ Only the last was built.
 | The same, and a new field in the record that only new apps are shown | New apps could then fold more, the French space too, and `"` and `--` could be allowed. It needs a bit in every record, new messages and a format, and old apps would keep the fault. It is the way on if the last case matters. |
 | Refuse `?!:;` after a letter too | That is the commonest symbol in passwords, and the space is the rarest substitution. |
 | **Refuse both the keys and what they become** | Chosen. It changes no try, no record and no message. |
+
+## Why no library alone can mend the French space
+
+Take two records: one that 0.3.0 made from `plum !`, and a new one from `plum!`. For the keys `plum !` a library must send the first text to one and the second to the other, and may send only one. So it must tell them apart before its proof. It is shown only the cost and the pepper check. Another check denies apps of 0.3.0, and so can another cost. That leaves a new bit in the record, which an older app's write clears. A sealed record fills its 185 bytes at the dearest cost, so that takes new forms of every write, in both libraries and in the log. It is possible, and is not built.
 
 ## What it costs
 
