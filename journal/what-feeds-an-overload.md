@@ -36,9 +36,32 @@ The generator was up to 410 and 112 ms late in those. To leave it room, the next
 | **newest first after 50 ms** | 1,273 |
 | and gateways that send no shed `finish` to a full site, and hold no probes while a box is full | 1,312 |
 
+## After an outage
+
+Prepared phones made 900 tries a second at boxes without vectors, and every disk stalled for 4 s.
+
+| boxes; phones | connections | the generator's lag, ms | failed | p99 in the last second, 14 s later |
+|---|---|---|---|---|
+| before, twice | 7,606; 7,597 | 457; 521 | 0; at least 4 | 186; **3,610 and rising** |
+| short rounds and newest first; 0.3.0's | 6,988 | 704 | 243 | 173 |
+| the same; new | 0 | 11 | 310 | 105 |
+| **and short waits for finishes;** 0.3.0's | 5,422 | 273 | 20 | 186 |
+| **the same; new** | 0 | 11 | 0 | 182 |
+
+**Short rounds first made more tries end `unknown`.** Boxes now refused the excess of finishes promptly, gateways told those to wait for up to 5 s like any `open`, and their deadlines passed. A refused `finish` now waits 500 ms at most.
+
+With everything, the p99 was within twice its calm figure from 6 s after the stall, but for one second at 291 ms. The backlog alone needed 3.2 s. Phones of 0.3.0 took 11 s, under a generator that their handshakes made late.
+
+Other runs with the new phones:
+
+- **A pause of the majority for 4 s:** calm after 6 s, with a backlog of 5.4. One try failed.
+- **4,500 tries a second, where about 1,400 hold the p99:** 1,946 served, which is 94% of the best three seconds. Calm came 9 s after the end, since a refused phone tries for 10. Nobody came back after failing.
+- **Two sites die, and the other three share a core** that serves about 1,300 of the 1,450 offered: 1,150 to 1,520 served in each of the ten seconds after the first, and 840 to 1,160 in the last three, when the generator was up to 600 ms late.
+- **`calm-after-flooded-loss.toml`** at 0.06 of its rates, on five boxes with one core: none failed.
+
 ## What failed
 
-- **Deferring a `finish` whose pass is new to its gateway,** since hedges look like that. So do the calls of phones that moved while typing. Over 2,000 tries ended `unknown`, where 290 had, though two other switches were on as well.
+- **Deferring a `finish` whose pass is new to its gateway,** since hedges look like that. So do the calls of phones that moved while typing. Over 2,000 tries ended `unknown`, where about 290 had, though two other switches were on as well.
 - **Five boxes on one core** as a model. They wait for each other's time slices, and short rounds made that worse: 444 served against 804, in a run that also lost a third of the core to other work.
 - **Rounds of four calls** in the sleeping model had few copies, but cost a third of its capacity. A batch stays at eight or more.
 - **We took the generator for short of CPU.** It was 1 to 2 s late for seconds on end with only one of its two cores busy. With each thread pinned, that was not seen again.
@@ -48,5 +71,5 @@ The generator was up to 410 and 112 ms late in those. To leave it room, the next
 - A phone still sends its `finish` to a further site each second of a stall, and each box pays for it. Staying with the third site would bound that, but lets three liars hold a call for longer.
 - Boxes drop no dead work: a call whose phone has been answered elsewhere is served all the same. Nothing waits in a queue for over 200 ms, so that work is copies, and not expired calls.
 - Prepared phones all tap 3 s after their `open`, so an overloaded fleet swings between opens and finishes every 6 s. People would not be so regular.
-- People who fail and come again look new. They share the wait with newcomers until the backlog is served, which `backlog_s` in the report bounds from below.
+- People who fail and come again look new. They share the wait with newcomers until the backlog is served. `backlog_s` in the report estimates that, too high if people give up.
 - The generator is hardly cheaper. Its profile in an overload is flat, and follows the number of datagrams.

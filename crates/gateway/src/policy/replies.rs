@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, Label};
+use hushvault_edge::packet::{CallId, LONG_WAIT, Label};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Room, ToGateway};
 use hushvault_protocol::wire::{Hint, Reply};
@@ -201,6 +201,7 @@ impl<W: WayBack> Policy<W> {
             return;
         };
         self.call_seconds.observe((now - call.since).as_secs_f64());
+        let (is_finish, earlier) = (call.is_finish, self.deliveries.len());
         match reply {
             // That was one box's word, and the others had no time for the call, or were not asked.
             Reply::Hint(Hint::NoMajority) if self.others_serve(label, &call, now) => {
@@ -218,6 +219,10 @@ impl<W: WayBack> Policy<W> {
                 self.answers.insert(*label, answer.clone(), now);
                 self.deliver(call.callers, label.id, &reply);
             }
+        }
+        // Opens set the wait. A `finish` goes before them when it returns, and ends `unknown` if it has no time left to.
+        if is_finish {
+            (self.deliveries[earlier..].iter_mut()).for_each(|it| it.wait = it.wait.min(LONG_WAIT));
         }
     }
 

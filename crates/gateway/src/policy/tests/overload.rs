@@ -1,4 +1,4 @@
-use hushvault_edge::packet::RETURNED;
+use hushvault_edge::packet::{LONG_WAIT, RETURNED};
 
 use super::*;
 
@@ -217,4 +217,17 @@ fn the_wait_that_is_told_stays_in_range_whatever_comes_or_stays_away() {
             assert!((SHORTEST_TOLD..=LONGEST_TOLD).contains(&gate.wait()));
         }
     }
+}
+
+#[test]
+fn a_finish_that_is_refused_is_told_to_come_back_soon_however_long_opens_must_wait() {
+    let mut world = small_fleet();
+    offer(&mut world, 0..20_000, open);
+    assert!(world.policy.gate.wait() > LONG_WAIT);
+    world.send(finish(1 << 20));
+    let under_way = &world.policy.under_way;
+    let label = *under_way.iter().find(|(_, it)| it.is_finish).unwrap().0;
+    world.policy.end(&label, REFUSED, world.now);
+    let told = world.policy.take_deliveries().pop().unwrap();
+    assert_eq!((told.reply, told.wait), (REFUSED, LONG_WAIT));
 }
