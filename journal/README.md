@@ -107,6 +107,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
 - [Calls in rounds](calls-in-rounds.md): what batches gain, with vectors and without, and the two targets that they miss
+- [A try after the audit](a-try-after-the-audit.md): 1.8 times the tries of 0.3.0, the roofline, and what gained nothing
 - [An audit of every result](an-audit-of-every-result.md): why the password exchange is in vectors again, and what planted faults showed
 - [Curve arithmetic in vectors](curves-in-vectors.md): half the cryptography for a lone call, a quarter in eights, and its safeguards
 - [The curves on AVX2](curves-on-avx2.md): the same field and proof by fused multiply-adds, at 2.5 times the library's speed
