@@ -23,6 +23,8 @@ Leaders add seats by the same `Join.fit` that they swap by. So the joiner decide
 **The check has its own thread, and can only confirm.** It reads one segment at a time, and marks it read if every page opens. Anything else goes to a survey on the log's own thread, which alone records damage. So a page that a purge was just writing raises no alarm, and no late result can undo a finding.
 While the box serves, the thread rests as long as it works, by the clock on the wall. It does not rest if the box does not serve, if a log stands still, or if replaced files have waited a minute for it.
 
+The slow pass reads sound segments on that thread too. We had blamed the check for a box that took 33 s to come back from a pause on slowed disks. But it had loaded no ledger and was whole all along: its slow pass had come due as it woke, and its fetches waited behind that on all five threads.
+
 **Tidying is by file.** A file goes once this incarnation has read or written those that replace it. The newest cut is read first, since those segments are the ones whose predecessors may still be there.
 
 **One bad page** has its segment surveyed and mended at once. The log's other segments go back to the check, and the box is no copy until that is over. Its blocks are still reread at once.

@@ -1,12 +1,12 @@
 //! The stores' threads, and the pace of their background work. See `journal/pacing-the-store.md`.
 //!
-//! A merge or a scrub goes to the disk after every 256 KiB. Each time, it rests for a multiple of the CPU time that this
+//! A merge goes to the disk after every 256 KiB. Each time, it rests for a multiple of the CPU time that this
 //! *slice* took. The five threads' rests add up, so that together they take a small and steady share of a core and of
 //! the disk. A lower priority would not spare the disk, and would starve merges on a busy box.
 //!
 //! A log's jobs run in order. Only while one waits for room do the later ones that could make room overtake it.
 //!
-//! The check that makes a box whole has a sixth thread, so that no flush waits for it, and no merge starves it. It rests
+//! Checks of segments have a sixth thread, so that no flush or fetch waits for one, and no merge starves them. It rests
 //! by the time on the wall, and so leaves calls a share of the disk however slow that is.
 
 use std::collections::VecDeque;
@@ -22,9 +22,7 @@ use crate::lock;
 use crate::policy::Job;
 use crate::process::{lower_thread_priority, thread_cpu_time};
 use crate::stalls::PatientDisk;
-use crate::tuning::{
-    CHECK_STRETCH, LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC_BYTES,
-};
+use crate::tuning::{LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC_BYTES};
 
 pub struct Stores {
     /// By log, so that a rebuild uses five cores, and one log's sync holds up no other.
@@ -100,7 +98,7 @@ fn start_checking<D: Disk + Send + 'static>(
     let work = move || {
         lower_thread_priority();
         for job in queued {
-            checker.disk.read_stretch = CHECK_STRETCH * job.leisure();
+            checker.disk.read_stretch = job.stretch_of_a_check().unwrap_or_default();
             checker.disk.rested_at = Instant::now().into();
             vault.report(job.run(&mut checker));
         }

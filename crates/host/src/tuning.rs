@@ -51,8 +51,6 @@ pub const REREAD_EVERY: Duration = Duration::from_secs(1);
 pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 /// At full leisure, merges, the scrub and removals together take one part in so many of a core.
 pub const STORE_STRETCH: f32 = 16.0;
-/// While the box serves, the check rests as long as it works. So it takes half of the disk's time at most.
-pub const CHECK_STRETCH: f32 = 1.0;
 /// A job's rests shrink to nothing over this time, since its log's next flush waits behind it.
 pub const STORE_LEISURE: Duration = Duration::from_secs(6);
 /// An urgent job waits for one rest at most.

@@ -173,6 +173,10 @@ pub const TIDY_PATIENCE_TICKS: u32 = 3000;
 pub const REMEMBERED_LOANS: usize = 256;
 /// A slow pass over a billion accounts then takes about a day.
 pub const SCRUB_PAGES_PER_TICK: u64 = 3;
+/// While the box serves, the check rests as long as it works. So it takes half of the disk's time at most.
+pub const CHECK_STRETCH: f32 = 1.0;
+/// Nothing waits for the slow pass.
+pub const SCRUB_STRETCH: f32 = 16.0;
 /// The rest between two passes, so that a small fleet does not scrub all the time.
 pub const SCRUB_PASS_TICKS: u32 = 500;
 /// Each seat begins so much later. Boxes have the same files, and after a start together would all read the largest at once.

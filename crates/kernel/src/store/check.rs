@@ -11,10 +11,15 @@ pub fn mark_of_doubt(log: usize) -> String {
     format!("doubt-{log}")
 }
 
-/// Of one segment that this incarnation has opened, and has not read.
+/// Of one segment that the box stands on.
 pub struct Check(Arc<Segment>);
 
 impl Check {
+    /// `None` if something speaks against it, which only a survey can take back.
+    pub fn of(segment: Arc<Segment>) -> Option<Self> {
+        (!segment.is_damaged() && !segment.name().lacks_records).then_some(Self(segment))
+    }
+
     pub fn name(&self) -> Name {
         self.0.name()
     }

@@ -2,7 +2,7 @@
 //!
 //! The box counts as no copy until it has read what the kernel has yet to: every segment after a start, after a jump to
 //! a peer's chain, and after any damage. That *check* runs beside the log's other work, and at leisure while the box
-//! serves. A file that anything speaks against is *surveyed* at once, in its turn among that work.
+//! serves. So does the slow pass, for sound segments. A file that anything speaks against is *surveyed* at once, in its turn among that work.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use crate::kernel::segments::{Name, PAGE, Partition};
 use crate::kernel::{Check, Files, Situation};
 use crate::policy::context::{Context, Duty};
 use crate::policy::tuning::{
-    ASK_AGAIN_TICKS, SCRUB_PAGES_PER_TICK, SCRUB_PASS_TICKS, SCRUB_STAGGER_TICKS,
+    ASK_AGAIN_TICKS, CHECK_STRETCH, SCRUB_PAGES_PER_TICK, SCRUB_PASS_TICKS, SCRUB_STAGGER_TICKS,
+    SCRUB_STRETCH,
 };
 
 #[derive(Default)]
@@ -70,8 +71,9 @@ impl Scrub {
             // A file that has replaced one of them has just been written.
             if files.stands_on(&check.name()) {
                 let is_urgent = is_awaited || cx.shared.duty == Duty::Nothing;
+                let stretch = if is_urgent { 0.0 } else { CHECK_STRETCH };
                 self.is_checking = true;
-                cx.store(log, Task::Check { check, is_urgent });
+                cx.store(log, Task::Check(check, stretch));
             }
         }
         // A store that waits for room stays busy, and a survey may let it remove files.
@@ -86,10 +88,24 @@ impl Scrub {
             && !self.is_checking
             && let Some(name) = self.next_of_the_pass(cx, files)
         {
-            let is_urgent = false;
-            self.is_stepping = true;
-            cx.store(log, Task::Scrub { name, is_urgent });
+            self.step(cx, files, name);
         }
+    }
+
+    fn step(&mut self, cx: &mut Context, files: &Files, name: Name) {
+        let mut beside = name.partition.into_iter().flat_map(|it| files.segments(it));
+        let task = match beside.find(|it| it.name() == name).and_then(Check::of) {
+            Some(check) => {
+                self.is_checking = true;
+                Task::Check(check, SCRUB_STRETCH)
+            }
+            None => {
+                self.is_stepping = true;
+                let is_urgent = false;
+                Task::Scrub { name, is_urgent }
+            }
+        };
+        cx.store(files.log(), task);
     }
 
     fn next_of_the_pass(&mut self, cx: &Situation, files: &Files) -> Option<Name> {

@@ -27,10 +27,8 @@ pub enum Task {
         name: Name,
         is_urgent: bool,
     },
-    Check {
-        check: Check,
-        is_urgent: bool,
-    },
+    /// After each read it rests for this multiple of the time that it has worked.
+    Check(Check, f32),
     List,
     Remove(Vec<Name>),
     /// Writes the log's mark of doubt, or removes it.
@@ -61,7 +59,14 @@ impl Job {
 
     /// It needs no other job, and none waits for it.
     pub fn is_a_check(&self) -> bool {
-        matches!(self, Self::Upkeep(_, Task::Check { .. }))
+        self.stretch_of_a_check().is_some()
+    }
+
+    pub fn stretch_of_a_check(&self) -> Option<f32> {
+        match self {
+            Self::Upkeep(_, Task::Check(_, stretch)) => Some(*stretch),
+            _ => None,
+        }
     }
 
     /// From 1, if nothing waits for it, to 0 if it should run flat out.
@@ -76,9 +81,7 @@ impl Job {
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Vault(job) => job.is_urgent(),
-            Self::Upkeep(_, Task::Scrub { is_urgent, .. } | Task::Check { is_urgent, .. }) => {
-                *is_urgent
-            }
+            Self::Upkeep(_, Task::Scrub { is_urgent, .. }) => *is_urgent,
             Self::Upkeep(_, task) => !matches!(task, Task::List | Task::Remove(_)),
         }
     }
@@ -139,7 +142,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             let (survey, was_urgent) = (store.scrub(name, is_urgent)?.into(), is_urgent);
             return Ok(Done::Scrubbed { survey, was_urgent });
         }
-        Task::Check { check, .. } => {
+        Task::Check(check, _) => {
             let name = check.name();
             return Ok(Done::Checked((!check.run(disk)).then_some(name)));
         }
