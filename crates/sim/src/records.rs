@@ -71,6 +71,11 @@ impl World {
         if load || is_excused || is_writing || !is_due {
             return Ok(());
         }
+        let vault = &mut self.process(index).engine.vault;
+        if status.whole && (0..LOGS).any(|log| !vault.with_files(log).2.checks().is_empty()) {
+            let lie = format!("box {index} says that it is whole, and has not read its disk");
+            return Err(broken(5, lie));
+        }
         let mut seen = Holes {
             checked: now,
             ..Holes::default()
