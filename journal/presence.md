@@ -48,7 +48,23 @@ The slow pass reads sound segments on that thread too. We had blamed the check f
 
 **The alerts.** `MajorityAtRisk` waits a minute, in which spaced restarts can close a small fleet. `VotesRunningOut` counts seats and does not wait.
 
+## Figures
+
+Three boxes shared four cores of a machine whose load was over 130, with 10 million real records, a cold cache, reads held to 500 MB/s and 640 calls a second (`bench/size`). The earlier box is a release build, and this one is not.
+
+| | before | now |
+|---|---|---|
+| a kill, until the box votes and serves | 18.3 s | 1.4, 1.6, 1.7 and 1.6 s |
+| until it is whole | 18.3 s | 47, 48, 68 and 32 s |
+| all three start, until all serve | 7.3 s | 3.3, 9.6 and 6.0 s |
+
+The check was short of CPU there, so these say little of its pace on a box of its own, and nothing of its effect on the p99.
+With 2 million records read at 10 MB/s, a killed box voted after 1.2 s, having read 15 MB of 477.
+
+Two boxes of 0.3.0 gave their votes to three present boxes, and the fleet took no `new-chip` until those had read their disks. The old `fleet restart` ran no command meanwhile.
+
 ## What is left
 
 - A present box that misses a reopening is [brought in by a further era](bugs/whole-latecomer-waits.md) only once it has read its disk, since no frame says that it is present. It reads without rests then.
+- A box fetches blocks on its log's own thread, so after a start that waits for any merge which the start has begun again.
 - A mark of doubt is for a whole log. So a box that dies while it fetches, or loads a second ledger meanwhile, reads all of that log before it votes.

@@ -36,6 +36,8 @@ A substitute with a longer copy than the order shows still does not count, since
 `a_box_without_marks_counts_in_no_reopening_until_it_has_served_again` failed once with no ballot drafted, and was given a longer wait. It cuts off two boxes, and its order named their copies too. With the other three paused for a second before the power cut, those two alone had a last entry, and it failed in three runs of three. So it met this bug.
 It has its old timing back, and its order names the copies of the three. With the same pause it then passed three of three.
 
+**Since boxes vote when [present](../presence.md),** an order no longer waits for a reading of the disks, so a restart has seconds in which to void it after the signing, where it had minutes. We looked again at the cases above, and found none that is safe to allow.
+
 ## `submit` failed, and the vault opened
 
 **How it showed.** An independent tester saw it in mid-upgrade. We reproduced it in two ways, with three boxes of 0.2.0 and two later ones, of which some restarted after the signing.

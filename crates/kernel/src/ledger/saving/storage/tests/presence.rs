@@ -30,22 +30,18 @@ fn a_store_with_a_rotten_inner_page_is_present_until_that_is_found_and_never_ful
 fn a_missing_or_short_file_or_a_mark_of_doubt_leaves_a_store_absent() {
     let harms: [fn(&mut Copy, String); 3] = [
         |copy, file| drop(copy.worker.disk.0.remove(&file)),
-        |copy, file| copy.worker.disk.file(&file).truncate(2 * PAGE),
+        |copy, file| copy.worker.disk.file(&file).truncate(PAGE),
         |copy, _| drop(copy.worker.disk.0.insert(mark_of_doubt(0), vec![0])),
     ];
     for harm in harms {
-        let mut copy = Copy::of_scale(5, 64);
+        let mut copy = Copy::new(5);
         copy.serve(600);
-        // Until then its blocks could make up for the segment.
-        for _ in 0..300 {
-            copy.apply(1, true);
-            copy.work();
-        }
-        let all = copy.files().segments(Partition::ALL);
-        let old = all.iter().map(|it| it.name()).filter(Name::is_old);
-        let name = old.max_by_key(|it| it.size).unwrap();
         copy.restart();
-        assert!(copy.ledger.store.is_present() && name.size > 1);
+        // This removes the spare blocks, which could make up for a segment.
+        copy.work();
+        assert!(copy.ledger.store.is_present() && copy.ledger.chain.from() > 1);
+        let all = copy.files().segments(Partition::ALL);
+        let name = all.iter().map(|it| it.name()).find(Name::is_old).unwrap();
         harm(&mut copy, name.to_string());
         copy.restart();
         assert!(!copy.ledger.store.is_present());
