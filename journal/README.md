@@ -158,6 +158,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A wrong guess in 30 bytes](memory-for-wrong-guesses.md)
 - [Fetching records in stretches](fetching-in-stretches.md)
 - [A rebuild that yields](pacing-a-rebuild.md), and crosses the wide area once
+- [An absence costs what was missed](an-absence-costs-what-was-missed.md): an hour of blocks for a box that is away, and merges that hurry
 - [A rebuild that finishes](a-rebuild-that-finishes.md): why a wiped site got 12 MB a second
 - [Indexing in batches](indexing-in-batches.md): a rebuild at 63 MB a second, and the bad seconds at 600 million
 - [Saving the tables by turns](saving-by-turns.md), so that a restart is short with no chore

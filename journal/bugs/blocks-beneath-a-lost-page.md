@@ -16,6 +16,8 @@
 
 **Cause.** A start replays only the blocks that its segments do not cover, and takes a segment for sound until it has read every page. It also replays only so much, and only blocks whose terms it still knows.
 
-**Still open.** Nothing was built. A start could list every older block for the purge. But it cannot yet tell which are kept, so every start would read them all. And of a block whose term it has forgotten, it cannot tell whether a row that ends a record is the later one. A wrong blank there could destroy the last copy of a key.
+**Fix.** A start lists every block that it has not replayed, if its ledger would stand on a segment of that cut. A purge reads each such block once, and only if some record has ended. It takes 1,024 of them, and leaves its records unpurged until all have been read. A block leaves the list only with its file.
 
-**Test.** `so_are_those_that_a_start_has_not_replayed` is expected to fail.
+**What is left.** A block of another history is not purged, since a wrong blank there could destroy the last copy of a key. Nor does a box that was loaded anew learn of all that was erased while it was away. Beside a lost page, its earlier blocks can keep such a record until [the next rotation](lost-page-keeps-every-key.md), and so can the blocks of an abandoned history for good. Both are by reading.
+
+**Tests.** `so_are_those_that_a_start_has_not_replayed`, which now takes the spare segments first, as a repair does: 14 of its 45 records were in one of those. Also `a_lender_that_restarts_purges_all_that_it_had_kept_in_bounded_steps` and `a_start_lists_no_block_of_another_history_for_its_purges`.

@@ -6,4 +6,6 @@
 
 **Still open.** Nothing was built. Alone, the box cannot tell which of those entries were committed, and so whether the erasure stands. To drop or blank the record on a guess could lose a key.
 
+One more design was weighed, and not built. A purge flushes first, so the box's own blocks often show the erasure, and a new journal could leave out the entries that they hold. But a ledger is believed only once a log has committed its last entry, and those entries are the only copy if a block turns out to be damaged.
+
 **Test.** `a_box_that_has_restarted_into_a_closed_vault_renews_its_journal` is expected to fail.

@@ -6,8 +6,8 @@
 
 **What a restart does.** A start that replays those blocks writes their rows into sound segments, and the blocks then go. In the simulator a restart of every box so ended the stall. It did not in the tester's fleet, probably because [a start misses some blocks](blocks-beneath-a-lost-page.md#after-a-start). So our test spoils the page while the boxes run: its first draft stopped them, and did not show the bug. Nor did the one recorded run of the tester's short script.
 
-**Still open.** Nothing was built. It was found too late for a change to the kernel to be tested. Such a block may have the last copy of a row of the lost page, so a wrong removal destroys a key.
+**Fix.** Once all boxes have agreed on the holes, and the segments are resealed, a *rescue* writes those blocks' rows for the damaged partition into a sound segment of the present epoch. `needless` then lets the blocks go by its old rule. It reaches the blocks that a start has not replayed too. To count a resealed segment as cover would have been shorter, but gives up the rows that only the blocks have.
 
-**The fix that is left to try.** Once all boxes have agreed on the holes, write those blocks' rows for the damaged partition into a sound segment of the new epoch, as a start does. `needless` then lets the blocks go by its present rule. It must also reach blocks that a start does not replay. To count a resealed segment as cover would be shorter, but gives up the rows that only the blocks have.
+**What is left.** A block beneath that page which is itself spoiled, or is of an abandoned history, still stays and keeps its key.
 
-**Test.** `an_epoch_is_erased_though_a_lately_written_page_is_on_no_box` is expected to fail. It first checks that two rotations end, and that only blocks beneath that segment are left of the old epoch. `an_epoch_is_erased_if_that_page_is_sound` spoils nothing, and passes.
+**Tests.** `an_epoch_is_erased_though_a_lately_written_page_is_on_no_box`, and `a_rescue_keeps_every_row_that_blocks_had_and_claims_no_entry_of_one_that_does_not_open`.

@@ -4,7 +4,8 @@
 //! *slice* took. The five threads' rests add up, so that together they take a small and steady share of a core and of
 //! the disk. A lower priority would not spare the disk, and would starve merges on a busy box.
 //!
-//! A log's jobs run in order. Only while one waits for room do the later ones that could make room overtake it.
+//! A log's jobs run in order. Only while one waits for room do the later ones that could make room overtake it. Loans
+//! have threads of their own: behind a merge they would come late, and would make that merge run flat out.
 //!
 //! Checks of segments have a sixth thread, so that no flush or fetch waits for one, and no merge starves them. It rests
 //! by the time on the wall, and so leaves calls a share of the disk however slow that is.
@@ -12,7 +13,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, mpsc};
 use std::time::{Duration, Instant};
 
 use crate::handle::VaultHandle;
@@ -26,9 +27,14 @@ use crate::tuning::{LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC
 
 pub struct Stores {
     /// By log, so that a rebuild uses five cores, and one log's sync holds up no other.
-    threads: Vec<mpsc::Sender<()>>,
+    threads: Vec<Threads>,
     checks: mpsc::Sender<Job>,
     shared: Arc<Shared>,
+}
+
+struct Threads {
+    store: mpsc::Sender<()>,
+    lender: mpsc::Sender<Job>,
 }
 
 #[derive(Default)]
@@ -43,22 +49,27 @@ type Worker<D> = StoreWorker<PacedDisk<PatientDisk<D>>>;
 
 impl Stores {
     /// The jobs that overtake run on `spare`, since their log's own worker is in the middle of another.
-    pub fn start<D: Disk + Send + 'static>(
+    pub fn start<D: Disk + Send + Sync + 'static>(
         workers: [Worker<D>; LOGS],
         spare: Worker<D>,
         checker: Worker<D>,
         vault: &VaultHandle,
     ) -> io::Result<Self> {
-        let (shared, spare) = (Arc::<Shared>::default(), Arc::new(Mutex::new(spare)));
+        let (shared, spare) = (Arc::<Shared>::default(), Arc::new(RwLock::new(spare)));
         let start = |(log, mut store): (usize, Worker<D>)| {
+            let (wake, woken) = mpsc::channel();
+            let lender =
+                start_lender(spare.clone(), (shared.clone(), wake.clone()), vault.clone())?;
             let (queues, spare, handle) = (shared.clone(), spare.clone(), vault.clone());
             store.disk.disk.meanwhile = Box::new(move |is_being_written| {
                 while let Some(mut job) = queues.take(log, Job::may_make_room) {
                     job.spare(is_being_written);
-                    handle.report(job.run(&mut lock(&spare)));
+                    handle.report(
+                        job.run(&mut spare.write().unwrap_or_else(PoisonError::into_inner)),
+                    );
                 }
             });
-            let (shared, vault, (wake, woken)) = (shared.clone(), vault.clone(), mpsc::channel());
+            let (shared, vault) = (shared.clone(), vault.clone());
             let work = move || {
                 lower_thread_priority();
                 for job in woken.iter().filter_map(|()| shared.take(log, |_| true)) {
@@ -67,7 +78,10 @@ impl Stores {
                 }
             };
             let thread = std::thread::Builder::new().name("store".into());
-            thread.spawn(work).map(|_| wake)
+            thread.spawn(work).map(|_| Threads {
+                store: wake,
+                lender,
+            })
         };
         let threads = workers.into_iter().enumerate().map(start);
         let threads = threads.collect::<io::Result<_>>()?;
@@ -83,11 +97,35 @@ impl Stores {
         if job.is_a_check() {
             return drop(self.checks.send(job));
         }
-        let log = job.log();
-        self.shared.urgent[log].fetch_add(job.is_urgent().into(), Relaxed);
-        lock(&self.shared.queued[log]).push_back(job);
-        self.threads[log].send(()).ok();
+        let threads = &self.threads[job.log()];
+        if job.is_a_loan() {
+            threads.lender.send(job).ok();
+        } else {
+            self.shared.queue(job, &threads.store);
+        }
     }
+}
+
+/// A loan that cannot be made at once joins the store's queue.
+fn start_lender<D: Disk + Send + Sync + 'static>(
+    spare: Arc<RwLock<Worker<D>>>,
+    (shared, store): (Arc<Shared>, mpsc::Sender<()>),
+    vault: VaultHandle,
+) -> io::Result<mpsc::Sender<Job>> {
+    let (lender, loans) = mpsc::channel::<Job>();
+    let work = move || {
+        lower_thread_priority();
+        for loan in loans {
+            let lent =
+                loan.lend_at_once(&spare.read().unwrap_or_else(PoisonError::into_inner).disk);
+            match lent {
+                Some(event) => vault.report(event),
+                None => shared.queue(loan, &store),
+            }
+        }
+    };
+    let thread = std::thread::Builder::new().name("store".into());
+    thread.spawn(work).map(|_| lender)
 }
 
 fn start_checking<D: Disk + Send + 'static>(
@@ -108,6 +146,13 @@ fn start_checking<D: Disk + Send + 'static>(
 }
 
 impl Shared {
+    fn queue(&self, job: Job, thread: &mpsc::Sender<()>) {
+        let log = job.log();
+        self.urgent[log].fetch_add(job.is_urgent().into(), Relaxed);
+        lock(&self.queued[log]).push_back(job);
+        thread.send(()).ok();
+    }
+
     /// The first of that log's jobs that is wanted.
     fn take(&self, log: usize, is_wanted: fn(&Job) -> bool) -> Option<Job> {
         let mut queued = lock(&self.queued[log]);

@@ -83,6 +83,13 @@ impl World {
         })
     }
 
+    /// In all its blocks and segments, whether or not the box uses them.
+    #[cfg(test)]
+    pub fn copies_of_the_record(&self, index: usize, account: usize) -> usize {
+        let disk = &self.machines[index].hardware;
+        inside::copies_of_a_record(&self.inspection(disk).twin_keys, disk, &account_id(account))
+    }
+
     /// See [`inside::restart`].
     pub fn after_a_restart(&self, machine: &Hardware, found: &Found, log: usize) -> (u64, usize) {
         let keys = &self.inspection(machine).twin_keys;

@@ -100,6 +100,10 @@ impl Plan {
             plan.tuning.close_after = seconds(1);
         }
         plan.repeats_entropy = seed % 4 == 2;
+        // With so few accounts, the usual bound keeps no block for a box that is away.
+        if seed % 3 == 1 {
+            plan.tuning.kept_bytes_per_account = 1 << 30;
+        }
         // With other faults as well, hosts mostly lie to a vault that is closed.
         if options.hostile && seed.is_multiple_of(2) {
             plan.fault_gap = seconds(10);

@@ -26,7 +26,9 @@ use crate::governance::keys::Keys;
 use crate::governance::order::SignedOrder;
 use crate::ledger::Ledger;
 use crate::ledger::facts::most_recalls;
+use crate::ledger::saving::chain::Block;
 pub use crate::migrate::origin::Origin;
+use crate::store::segments::{Key, Name, Row, Segment};
 
 /// The same value, as the other crate's type.
 pub fn twin<T: DeserializeOwned>(value: &impl Serialize) -> T {
@@ -120,6 +122,22 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
 pub fn restart(keys: &Keys, disk: &impl real::Disk, log: usize, checkpoint: u64) -> (u64, usize) {
     let ledger = Ledger::resume(log, disk, keys, checkpoint);
     (ledger.through(), ledger.store.gaps().len())
+}
+
+/// How many rows of the disk's blocks and segments hold a record of the account that has not been blanked.
+pub fn copies_of_a_record(keys: &Keys, disk: &impl real::Disk, account: &AccountId) -> usize {
+    let (key, mut count) = (Key::of(keys.hash(account)), 0);
+    let mut each = |row: Row| count += usize::from(row.key == key && row.record.is_secret());
+    let files = real::Disk::list(disk).unwrap_or_default();
+    for name in files.iter().filter_map(|it| Name::parse(it)) {
+        if let Some(segment) = Segment::open(disk, keys, name) {
+            segment.each_row(disk, &mut each);
+        } else if let Some(opened) = Block::open(disk, keys, name) {
+            let mut rows = opened.block.rows();
+            std::iter::from_fn(|| Row::take(&mut rows)).for_each(&mut each);
+        }
+    }
+    count
 }
 
 /// Whether a start from this disk could not read the account, whose row last changed in the entry `changed`.

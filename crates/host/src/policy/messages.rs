@@ -93,7 +93,7 @@ pub enum Want {
     },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pages {
     pub file: String,
     pub first: u64,

@@ -36,6 +36,12 @@ impl<M> Room<M> {
         self.free.is_none_or(|it| it / SEGMENTS_OF_ROOM >= bytes)
     }
 
+    /// The free bytes beyond those that let segments of this size be written side by side.
+    pub fn spare(&self, segment_bytes: u64) -> u64 {
+        let needed = segment_bytes.saturating_mul(SEGMENTS_OF_ROOM);
+        self.free.unwrap_or(u64::MAX).saturating_sub(needed)
+    }
+
     /// Returns a merge that may begin. A log has one at a time.
     pub fn merge(&mut self, log: usize, bytes: u64, merge: M) -> Option<M> {
         if self.is_ample_for(bytes) {

@@ -137,8 +137,8 @@ pub const TRANSFERS: usize = 10;
 pub const SEGMENTS_OF_ROOM: u64 = 110;
 /// They come from so many boxes of other sites. With Linux's usual buffers, one link of 80 ms carries 25 to 50 MB/s.
 pub const FAR_LENDERS: usize = 4;
-/// So many requests for one file fill such a link.
-pub const REQUESTS_PER_FILE: usize = 4;
+/// So many whole chunks of one log's fill such a link.
+pub const CHUNKS_PER_LINK: u64 = 10;
 /// One log's requests, with the jobs at its store. They fill a round trip of 350 ms at the usual rate, and bound the
 /// replies that wait in memory for a slow disk.
 pub const REQUESTS_PER_LOG: usize = 40;
@@ -150,7 +150,13 @@ pub const MAX_LENT_PAGES: u64 = 512;
 pub const OFFERED_BLOCKS: usize = 256;
 /// So many peers must lack the next block before a ledger is loaded anew, which costs it most of its segments.
 pub const PEERS_BEFORE_RELOADING: usize = 4;
-/// For the estimate of a rebuild's time.
+/// The most of one log's chain that is kept for peers that are away. All five hold an hour of peak.
+pub const KEPT_CHAIN_BYTES: u64 = 6_000_000_000;
+/// It is kept this long after the peer is back, or last asked for some. An hour of peak takes two minutes to fetch.
+pub const RETURN_TICKS: u32 = 30_000;
+/// Then so many blocks go at each look, since flushes wait while files are removed.
+pub const BLOCKS_FREED_AT_ONCE: usize = 1024;
+/// For the estimates of a rebuild's time and of a segment's size.
 pub const ACCOUNT_BYTES: u64 = 250;
 /// This much of a rebuild's rate may be saved up. So a box that was only restarted is not held back at all, and a busy
 /// lender gives several chunks in a row: each change of lender costs a round trip, and begins on a cold link.

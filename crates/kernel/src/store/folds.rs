@@ -1,5 +1,5 @@
-//! A fold that finds the older segments missing or damaged is *owed*, and is made once they are there. Otherwise a box
-//! that rebuilds could end with other files than its peers, whose pages would then not mend its own.
+//! A fold that finds the older segments missing or damaged, or is hurried, is *owed*, and is made later. Otherwise a box
+//! that catches up could end with other files than its peers, whose pages would then not mend its own.
 
 use std::sync::Arc;
 
@@ -57,6 +57,6 @@ impl Store {
             epoch: top.epoch,
             folds: true,
         };
-        is_sound.then(|| Merging::plan(self.log as u8, partition, &nothing, stack))
+        is_sound.then(|| Merging::plan((self.log as u8, partition), &nothing, stack, false))
     }
 }

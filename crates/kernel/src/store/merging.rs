@@ -31,13 +31,21 @@ fn share(segment: &Segment, partition: Partition) -> u64 {
 }
 
 impl Merging {
-    pub(super) fn plan(log: u8, partition: Partition, frozen: &Frozen, stack: &Stack) -> Self {
+    /// The usual merges write each row about 20 times. A hurried one leaves every larger segment to a later merge, unless
+    /// a rotation waits for that.
+    pub(super) fn plan(
+        (log, partition): (u8, Partition),
+        frozen: &Frozen,
+        stack: &Stack,
+        is_hurried: bool,
+    ) -> Self {
         let (mut after, mut bytes, mut beneath) = (frozen.after, frozen.bytes as u64, Vec::new());
         for segment in (stack.segments().iter()).filter(|it| it.name().cut <= frozen.cut) {
             let (name, share) = (segment.name(), share(segment, partition));
             // A small old segment costs no more to rewrite than the young one.
-            let can_wait = name.is_old() && !frozen.folds && share > bytes;
-            if name.cut < after || segment.is_damaged() || can_wait {
+            let can_wait =
+                (name.is_old() && !frozen.folds) || (is_hurried && name.epoch == frozen.epoch);
+            if name.cut < after || segment.is_damaged() || (can_wait && share > bytes) {
                 // It claims no more than it must. Then it joins that segment exactly, and so vouches for it for ever.
                 after = after.max(name.cut.min(frozen.after));
                 break;
@@ -62,6 +70,21 @@ impl Merging {
             has_holes: false,
             bytes,
         }
+    }
+
+    /// These are all the partition's changes in the range of that name, in their order.
+    pub fn of_rows(range: Name, partition: Partition, mut rows: &[u8]) -> Self {
+        let mut table = Table::default();
+        std::iter::from_fn(|| Row::take(&mut rows)).for_each(|it| table.put(it));
+        let frozen = Frozen {
+            bytes: table.bytes(),
+            table: table.into(),
+            after: range.after,
+            cut: range.cut,
+            epoch: range.epoch,
+            folds: false,
+        };
+        Self::plan((range.log, partition), &frozen, &Stack::default(), false)
     }
 
     /// Folds the whole stack, damaged segments and all. It fails unless the pages that open have every row.

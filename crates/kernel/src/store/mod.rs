@@ -312,23 +312,26 @@ impl Store {
         }
     }
 
-    /// The bytes that wait for a merge, and the oldest merge, if the chain is durable through its cut. A restart would
-    /// ignore a segment that is ahead of the chain.
-    pub fn backlog(&self, durable: Option<u64>) -> (usize, Option<Merging>) {
-        let (mut bytes, mut oldest) = (0, None::<(usize, &Frozen)>);
+    /// The bytes that wait for a merge.
+    pub fn backlog(&self) -> usize {
+        let mut bytes = 0;
+        self.unmerged(|_, it| bytes += it.bytes);
+        bytes
+    }
+
+    /// The oldest, if the chain is durable through its cut. A restart would ignore a segment that is ahead of the chain.
+    pub fn next_merge(&self, durable: u64, is_hurried: bool) -> Option<Merging> {
+        let mut oldest = None::<(usize, &Frozen)>;
         self.unmerged(|number, it| {
-            bytes += it.bytes;
             oldest = oldest
                 .filter(|(_, old)| old.cut <= it.cut)
                 .or(Some((number, it)));
         });
-        let next = oldest.filter(|(_, it)| Some(it.cut.index) <= durable);
-        let plan = |(number, frozen)| {
-            let stack = &self.shelf.read(self.log).by_partition[number];
-            let stack = self.above_an_owed_fold(number, frozen, stack);
-            Merging::plan(self.log as u8, self.partition(number), frozen, &stack)
-        };
-        (bytes, next.map(plan))
+        let (number, frozen) = oldest.filter(|(_, it)| it.cut.index <= durable)?;
+        let stack = &self.shelf.read(self.log).by_partition[number];
+        let stack = self.above_an_owed_fold(number, frozen, stack);
+        let place = (self.log as u8, self.partition(number));
+        Some(Merging::plan(place, frozen, &stack, is_hurried))
     }
 
     /// Of these accounts' changes, memory has none from this index or before that waits for a merge.

@@ -90,7 +90,7 @@ impl Liar {
                 0 => (files.load().into_iter())
                     .for_each(|job| self.policy.carry_out(at, Effect::Store(job))),
                 1 | 2 => _ = files.cut_through(Gap { partition, through }),
-                3 | 4 => files.expire_blocks(),
+                3 | 4 => files.expire_blocks(&[], u64::MAX),
                 _ => files.flush_through(u64::MAX),
             }
         }

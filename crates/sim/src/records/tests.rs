@@ -1,3 +1,4 @@
+mod absences;
 mod last_copies;
 mod presence;
 mod tallies;

@@ -61,11 +61,40 @@ impl BrokenChip {
         kinds
     }
 
+    /// What it reads in each block, and in each page of a segment's rows.
+    pub fn texts(&self, copies: &Copies) -> Vec<(String, Vec<u8>)> {
+        let mut texts = Vec::new();
+        for (file, bytes) in &copies.0 {
+            let parts = match Name::parse(file) {
+                Some(name) if name.partition.is_none() => {
+                    Vec::from_iter(bytes.get(..name.size as usize).map(|it| ([0; 12], it)))
+                }
+                Some(_) => {
+                    Vec::from_iter(bytes.chunks(PAGE).skip(1).zip(0_u64..).map(|(it, page)| {
+                        let mut nonce = [1; 12];
+                        nonce[4..].copy_from_slice(&page.to_le_bytes());
+                        (nonce, it)
+                    }))
+                }
+                None => continue,
+            };
+            for (nonce, sealed) in parts {
+                let open =
+                    |key| unseal(blake3::keyed_hash(key, file.as_bytes()), nonce, &[], sealed);
+                texts.extend(
+                    self.epoch_keys
+                        .iter()
+                        .find_map(open)
+                        .map(|it| (file.clone(), it)),
+                );
+            }
+        }
+        texts
+    }
+
     fn opens_file(&self, name: &str, file: &[u8]) -> bool {
         let opens = |key: blake3::Hash, nonce: [u8; 12], context: &[u8], sealed: Option<&[u8]>| {
-            let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).unwrap());
-            let (nonce, sealed) = (Nonce::assume_unique_for_key(nonce), sealed.unwrap_or(&[]));
-            (key.open_in_place(nonce, Aad::from(context), &mut sealed.to_vec())).is_ok()
+            unseal(key, nonce, context, sealed.unwrap_or(&[])).is_some()
         };
         // A block's parity follows it, outside the seal.
         let block = Name::parse(name).and_then(|it| file.get(..it.size as usize));
@@ -84,6 +113,13 @@ impl BrokenChip {
         });
         of_the_store || of_the_journal
     }
+}
+
+fn unseal(key: blake3::Hash, nonce: [u8; 12], context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+    let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).unwrap());
+    let (nonce, mut text) = (Nonce::assume_unique_for_key(nonce), sealed.to_vec());
+    let opened = key.open_in_place(nonce, Aad::from(context), &mut text);
+    Some(opened.ok()?.to_vec())
 }
 
 /// No chip erases a key while its disk has a file that names it.

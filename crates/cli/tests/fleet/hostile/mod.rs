@@ -2,6 +2,7 @@
 //!
 //! Each test ends by showing that the same means do work when they are honest, so none passes by being broken.
 
+mod absences;
 mod broken_box;
 mod budgets;
 mod ceremonies;

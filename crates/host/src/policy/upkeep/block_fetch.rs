@@ -3,7 +3,7 @@
 //! If they go on from its own, it learns from each in turn. If several peers no longer have those, it fetches all that
 //! one would need for a restart, and is loaded anew. It then has gaps in its segments.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::transfers::Ended;
@@ -18,8 +18,8 @@ use crate::policy::tuning::{PEERS_BEFORE_RELOADING, REQUESTS_PER_PEER};
 #[derive(Default)]
 pub(super) struct BlockFetch {
     asking: Asking,
-    /// Those that could not go on from this ledger.
-    have_moved_on: BTreeSet<Seat>,
+    /// Those that could not go on from this ledger, and whether they are ahead of it.
+    are_of_no_use: BTreeMap<Seat, bool>,
     /// Some have moved on, and every other has had its turn. Those may be as far behind as this box, or retired.
     has_asked_all: bool,
     offer: Option<Offer>,
@@ -36,6 +36,11 @@ struct Offer {
 }
 
 impl BlockFetch {
+    fn have_moved_on(&self) -> impl Iterator<Item = Seat> {
+        let ahead = self.are_of_no_use.iter().filter(|(_, is_ahead)| **is_ahead);
+        ahead.map(|(seat, _)| *seat)
+    }
+
     pub fn missing_bytes(&self) -> u64 {
         let names = |it: &Offer| {
             let begun = it.begun.iter().map(|(name, _)| name);
@@ -65,7 +70,7 @@ impl BlockFetch {
         }
         let Some(offer) = &mut self.offer else {
             if !self.asking.poll(cx, source, Want::Blocks { after, goal }) {
-                self.has_asked_all = !self.have_moved_on.is_empty();
+                self.has_asked_all = !self.are_of_no_use.is_empty();
                 self.asking.start_over(cx.now + cx.tuning.tick);
             }
             return;
@@ -113,10 +118,12 @@ impl BlockFetch {
         names.retain(|it| files.would_go_on(it));
         let goes_on = names.front().is_some_and(|it| it.after <= own);
         if !goes_on {
-            self.have_moved_on.insert(from);
+            // The rest of a site that was away is as far behind, and says nothing of what other boxes have kept.
+            self.are_of_no_use.insert(from, !names.is_empty());
             let peers = PEERS_BEFORE_RELOADING.min(source.linked(cx).len());
-            let may_reload =
-                own == Position::GENESIS || self.has_asked_all || self.have_moved_on.len() >= peers;
+            let may_reload = own == Position::GENESIS
+                || self.has_asked_all
+                || self.have_moved_on().count() >= peers;
             if !may_reload || names.back().map(|it| it.cut.index) < files.goal() {
                 return;
             }
@@ -127,7 +134,11 @@ impl BlockFetch {
             unasked: names,
             begun: VecDeque::new(),
         });
-        if source.leaves_to_a_neighbour(cx, from, self.missing_bytes(), self.waiting_since) {
+        // One that has jumped ahead will never import these.
+        let is_in_vain = goes_on && self.have_moved_on().any(|it| cx.is_in_this_site(it));
+        if !is_in_vain
+            && source.leaves_to_a_neighbour(cx, from, self.missing_bytes(), self.waiting_since)
+        {
             self.offer = None;
             self.asking.start_over(cx.now + cx.tuning.tick);
         }

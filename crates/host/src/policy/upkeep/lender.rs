@@ -54,12 +54,15 @@ impl Lender {
     pub fn offer(
         &mut self,
         cx: &mut Context,
-        (mut files, tidy): (Files, &Tidy),
+        (mut files, tidy): (Files, &mut Tidy),
         asker: Seat,
         want: Want,
     ) {
         let (names, is_early) = match want {
-            Want::Blocks { after, goal } => blocks(&mut files, after, goal),
+            Want::Blocks { after, goal } => {
+                tidy.absences.asked(cx, asker, after);
+                blocks(&mut files, after, goal)
+            }
             Want::Segments {
                 bits,
                 number,

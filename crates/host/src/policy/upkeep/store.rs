@@ -21,8 +21,8 @@ pub enum Task {
     Read(Seat, Pages),
     /// From a peer, at this page.
     Write(Name, u64, Bytes),
-    /// Syncs a file that is being fetched, and reads all of it.
-    Finish(Name),
+    /// Syncs files that are being fetched, and reads all of them.
+    Finish(Vec<Name>),
     Scrub {
         name: Name,
         is_urgent: bool,
@@ -38,7 +38,7 @@ pub enum Task {
 pub enum Done {
     Nothing,
     Read(Seat, Pages, Bytes),
-    Finished(Box<Survey>),
+    Finished(Vec<Survey>),
     Scrubbed {
         survey: Box<Survey>,
         was_urgent: bool,
@@ -105,6 +105,30 @@ impl Job {
         }
     }
 
+    /// Whether it only reads for a peer.
+    pub fn is_a_loan(&self) -> bool {
+        matches!(self, Self::Upkeep(_, Task::Read(..)))
+    }
+
+    /// Makes a loan ahead of its log's other jobs, unless one of those may have yet to write the file.
+    pub fn lend_at_once(&self, disk: &impl Disk) -> Option<Event> {
+        let Self::Upkeep(log, Task::Read(asker, pages)) = self else {
+            return None;
+        };
+        let name = Name::parse(&pages.file)?;
+        // A merge writes the first page last.
+        let last_written = match name.partition {
+            Some(_) => 0,
+            None => name.size.saturating_sub(16),
+        };
+        let is_written = (disk.read(&pages.file, last_written, 16).ok()?.iter()).any(|it| *it != 0);
+        let bytes = is_written.then(|| read_for_a_peer(disk, pages))?;
+        Some(Event::Upkeep(
+            *log,
+            Done::Read(*asker, pages.clone(), bytes.into()),
+        ))
+    }
+
     /// It blocks.
     pub fn run(self, store: &mut StoreWorker<impl Disk>) -> Event {
         match self {
@@ -137,7 +161,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             return Ok(Done::Read(asker, pages, bytes.into()));
         }
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
-        Task::Finish(name) => return Ok(Done::Finished(store.finish(name)?.into())),
+        Task::Finish(names) => return Ok(Done::Finished(store.finish(&names)?)),
         Task::Scrub { name, is_urgent } => {
             let (survey, was_urgent) = (store.scrub(name, is_urgent)?.into(), is_urgent);
             return Ok(Done::Scrubbed { survey, was_urgent });

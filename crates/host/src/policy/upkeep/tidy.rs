@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::Task;
+use super::{Absences, Task};
 use crate::kernel::Files;
 use crate::kernel::segments::Name;
 use crate::policy::context::Context;
@@ -19,6 +19,7 @@ pub(super) struct Tidy {
     keeps_since: Option<Duration>,
     /// The segments that the last look found, and that the ledger does not stand on. `None` before the first.
     pub spare: Option<Vec<Name>>,
+    pub absences: Absences,
 }
 
 impl Tidy {
@@ -42,7 +43,8 @@ impl Tidy {
     pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>) {
         let ticks = TIDY_TICKS + (names.len() / FILES_PER_TIDY_TICK) as u32;
         (self.is_listing, self.next_look) = (false, cx.now + cx.ticks(ticks));
-        files.expire_blocks();
+        let wanted_after = self.absences.wanted_after(cx, files);
+        files.expire_blocks(&names, wanted_after);
         let mut unused = Vec::from_iter(names.into_iter().filter(|it| !files.stands_on(it)));
         let needless = BTreeSet::from_iter(files.needless(unused.iter().copied()));
         let is_due = |it: &mut Name| needless.contains(it) && self.needless.contains(it);

@@ -3,7 +3,7 @@
 //!
 //! It writes a peer's bytes unread, but only over pages that were of no use.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,12 +14,16 @@ use crate::kernel::segments::{Name, PAGE};
 use crate::kernel::{Seat, Survey};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages};
-use crate::policy::tuning::{REPLY_TICKS, REQUESTS_PER_FILE, REQUESTS_PER_LOG, REQUESTS_PER_PEER};
+use crate::policy::tuning::{CHUNKS_PER_LINK, REPLY_TICKS, REQUESTS_PER_LOG, REQUESTS_PER_PEER};
 
 #[derive(Default)]
 pub(super) struct Transfers {
-    /// The oldest comes first and is served first, since neighbours can copy only whole files.
+    /// The oldest comes first and is served first. Neighbours can copy only whole files, and a young segment is soon
+    /// replaced: if many shared a slow link evenly, each would be gone before it had come.
     all: Vec<Transfer>,
+    /// They wait for the group that is with the store, and then share a sync.
+    unfinished: Vec<Name>,
+    is_finishing: bool,
     /// All that is fetched is charged to it, and waits for it.
     throttle: Throttle,
     pub ended: Vec<Ended>,
@@ -60,9 +64,9 @@ pub(super) struct Ended {
 }
 
 impl Transfers {
-    pub fn start(&mut self, cx: &mut Context, name: Name, peer: Option<Seat>) {
+    pub fn start(&mut self, cx: &Context, name: Name, peer: Option<Seat>) {
         if self.all.iter().all(|it| it.name != name) {
-            cx.store(name.log.into(), Task::Finish(name));
+            self.unfinished.push(name);
             self.all.push(Transfer {
                 name,
                 peer,
@@ -77,7 +81,12 @@ impl Transfers {
         }
     }
 
-    pub fn surveyed(&mut self, cx: &Context, survey: Survey) {
+    pub fn finished(&mut self, cx: &Context, surveys: Vec<Survey>) {
+        self.is_finishing = false;
+        surveys.into_iter().for_each(|it| self.surveyed(cx, it));
+    }
+
+    fn surveyed(&mut self, cx: &Context, survey: Survey) {
         let (name, damaged) = (survey.name(), survey.damaged_pages());
         let Some(at) = self.all.iter().position(|it| it.name == name) else {
             return;
@@ -106,6 +115,12 @@ impl Transfers {
     }
 
     pub fn poll(&mut self, cx: &mut Context, source: &mut Source) {
+        if !self.unfinished.is_empty() && !std::mem::replace(&mut self.is_finishing, true) {
+            cx.store(
+                source.log,
+                Task::Finish(std::mem::take(&mut self.unfinished)),
+            );
+        }
         self.all.retain(|transfer| {
             let is_lost = |it: &&Request| cx.now >= it.late_at && !it.awaited.may_be_on_its_way(cx);
             let Some(lost) = transfer.asked.iter().find(is_lost) else {
@@ -121,17 +136,23 @@ impl Transfers {
         });
         let (log, asked) = (source.log, self.all.iter().flat_map(|it| &it.asked));
         let mut coming = asked.clone().map(|it| bytes_in(&it.pages)).sum();
-        cx.shared.lenders[log] = asked.map(|it| it.peer).collect();
+        cx.shared.lenders[log] = asked.clone().map(|it| it.peer).collect();
+        let mut on_link = BTreeMap::<Seat, usize>::new();
+        asked.for_each(|it| *on_link.entry(it.peer).or_default() += bytes_in(&it.pages));
+        let full_link = bytes_in(&(0..CHUNKS_PER_LINK * cx.tuning.chunk_pages));
         for transfer in &mut self.all {
+            // The rest of a segment is asked for a round trip after its first page, so that page waits for no room.
             while let Some(peer) = transfer.peer
                 && transfer.due <= cx.now
-                && transfer.asked.len() < REQUESTS_PER_FILE
+                && let on_link = on_link.entry(peer).or_default()
+                && (*on_link < full_link || transfer.wanted.front() == Some(&(0..1)))
                 && self.throttle.is_open(cx, coming)
                 && has_room(cx, log, peer)
                 && let Some(pages) =
                     (transfer.wanted).pop_front_if(|_| cx.shared.room.may_fetch(transfer.name))
             {
                 coming += bytes_in(&pages);
+                *on_link += bytes_in(&pages);
                 transfer.ask(cx, peer, pages);
             }
         }
@@ -153,6 +174,11 @@ impl Transfers {
     }
 
     pub fn got(&mut self, cx: &mut Context, from: Seat, pages: &Pages, mut bytes: Bytes) {
+        // A slow lender is not a silent one. To give up on it would waste all that it has yet to send.
+        let asked = self.all.iter_mut().flat_map(|it| &mut it.asked);
+        for request in asked.filter(|it| it.peer == from) {
+            request.late_at = cx.now + cx.ticks(REPLY_TICKS);
+        }
         let Some((transfer, asked)) = self.answered(from, pages) else {
             return;
         };
@@ -168,7 +194,7 @@ impl Transfers {
             _ => cx.store(name.log.into(), Task::Write(name, asked.start, bytes)),
         }
         if transfer.wanted.is_empty() && transfer.asked.is_empty() {
-            cx.store(name.log.into(), Task::Finish(name));
+            self.unfinished.push(name);
         }
         self.throttle.fetched(cx, len);
     }
@@ -216,15 +242,66 @@ fn has_room(cx: &Context, log: usize, peer: Seat) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::policy::context::Shared;
+    use crate::policy::context::{Effect, Shared};
     use crate::policy::upkeep::tests::one_of_45;
+    use crate::policy::{Job, Message};
+
+    /// Ten segments of 20 chunks are wanted from one peer, which sends a chunk every so many ticks.
+    fn fetch_from_a_lender_that_takes(ticks: u32) -> (Transfers, Vec<String>, usize) {
+        let (mut at, mut shared) = (one_of_45(18), Shared::default());
+        let (mut source, mut transfers) = (Source::new(&at, 0), Transfers::default());
+        for number in 0..10 {
+            let name = Name::parse(&format!("segment-0-4-{number}-1-1-1-9-0-100")).unwrap();
+            transfers.start(&shared.at(&at), name, Some(23));
+            transfers.all[number].wanted =
+                (0..20).map(|it| 1 + it * 128..1 + (it + 1) * 128).collect();
+        }
+        let (mut queued, mut sent, mut groups) = (VecDeque::new(), Vec::new(), 0);
+        for _ in 0..200 {
+            transfers.poll(&mut shared.at(&at), &mut source);
+            for effect in std::mem::take(&mut shared.effects) {
+                match effect {
+                    Effect::Send(_, frame) => match postcard::from_bytes(frame.for_host().unwrap())
+                    {
+                        Ok(Message::Log(_, LogMessage::Get(pages))) => queued.push_back(pages),
+                        _ => panic!("it has only to ask"),
+                    },
+                    Effect::Store(Job::Upkeep(_, Task::Finish(_))) => groups += 1,
+                    _ => {}
+                }
+            }
+            at.now += at.ticks(ticks);
+            shared.store_backlog[0] = 0;
+            transfers.poll(&mut shared.at(&at), &mut source);
+            if let Some(pages) = queued.pop_front() {
+                transfers.got(&mut shared.at(&at), 23, &pages, vec![0; PAGE].into());
+                sent.push(pages.file);
+            }
+        }
+        (transfers, sent, groups)
+    }
+
+    /// See `journal/bugs/slow-lender-stalls-a-rebuild.md`.
+    #[test]
+    fn a_slow_lender_is_waited_for_and_sends_one_file_after_another_but_a_silent_one_is_given_up() {
+        let (transfers, sent, _) = fetch_from_a_lender_that_takes(REPLY_TICKS / 2);
+        assert!(transfers.ended.is_empty() && sent.len() == 200 && sent.is_sorted());
+        let (transfers, ..) = fetch_from_a_lender_that_takes(REPLY_TICKS);
+        assert_eq!(transfers.ended.len(), 10);
+    }
+
+    #[test]
+    fn files_that_come_while_a_sync_is_under_way_share_the_next() {
+        let (transfers, _, groups) = fetch_from_a_lender_that_takes(1);
+        assert_eq!((groups, transfers.unfinished.len()), (1, 10));
+    }
 
     #[test]
     fn a_file_that_only_a_busy_peer_has_is_fetched_from_where_it_stopped() {
         let (mut at, mut shared) = (one_of_45(18), Shared::default());
         let (mut source, mut transfers) = (Source::new(&at, 0), Transfers::default());
         let (file, owner) = ("block-0-1-1-1-2-0-16384", 23);
-        transfers.start(&mut shared.at(&at), Name::parse(file).unwrap(), Some(owner));
+        transfers.start(&shared.at(&at), Name::parse(file).unwrap(), Some(owner));
         transfers.all[0].wanted = (0..4).map(|page| page..page + 1).collect();
         let mut fetched = Vec::new();
         for round in 0..40 {

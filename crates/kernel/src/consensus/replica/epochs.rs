@@ -10,6 +10,7 @@ use crate::base::tuning::{
 use crate::consensus::context::Context;
 use crate::consensus::context::host::Effect;
 use crate::ledger::command::Command;
+use crate::ledger::saving::rescue::Rescue;
 use crate::ledger::saving::worker::{StoreJob, Task};
 use crate::store::{Sizes, Stock};
 
@@ -20,6 +21,8 @@ pub(super) struct Hurry {
     last_step: u64,
     next_step: u64,
     next_at: Duration,
+    /// Gaps take turns at a rescue, since one whose blocks do not open is never done.
+    rescues: (usize, Duration),
 }
 
 impl Replica {
@@ -30,19 +33,28 @@ impl Replica {
     /// No sweep rewrites a segment that has a hole, or lies beneath one. Until no box can fill that, it must keep the
     /// name that peers know.
     pub(super) fn reseal_if_due(&mut self, cx: &mut Context) {
+        let Some(lost) = self.storage.lost.filter(|_| self.storage.may_merge()) else {
+            return;
+        };
         let epoch = self.ledger.epoch();
-        if let Some(lost) = self.storage.lost
-            && self.storage.may_merge()
-            && let Some(segment) = self.ledger.store.unmergeable_before(epoch)
-            && let known = segment.finding()
-            && self.stock() == Stock::Lacks(lost)
-        {
+        let task = match self.ledger.store.unmergeable_before(epoch) {
+            Some(segment) => Some(Task::Reseal(segment.clone(), (epoch, segment.finding()))),
+            None => self.next_rescue(cx).map(Task::Rescue),
+        };
+        if let Some(task) = task.filter(|_| self.stock() == Stock::Lacks(lost)) {
+            if let Task::Rescue(it) = &task {
+                self.ledger.store.purge_anew(it.partition);
+            }
             self.storage.is_merging = true;
-            cx.tell(Effect::Store(StoreJob(
-                self.log,
-                Task::Reseal(segment, (epoch, known)),
-            )));
+            cx.tell(Effect::Store(StoreJob(self.log, task)));
         }
+    }
+
+    fn next_rescue(&mut self, cx: &Context) -> Option<Rescue> {
+        let (turn, _) = Some(self.hurry.rescues).filter(|(_, due)| cx.now >= *due)?;
+        self.hurry.rescues = (turn + 1, cx.now + cx.ticks(RESEND_TICKS));
+        let gaps = self.ledger.store.gaps();
+        Rescue::plan(&self.ledger, gaps[turn.checked_rem(gaps.len())?])
     }
 
     /// Every record that any box has is in files of this epoch or a later one, and so is all that a restart needs.

@@ -18,7 +18,7 @@ pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
-use crate::base::tuning::{ENTRY_BYTES, MAX_SWEEP_STEPS};
+use crate::base::tuning::{ENTRY_BYTES, FETCHING_TICKS, MAX_SWEEP_STEPS};
 use crate::base::{LOGS, Seat};
 use crate::consensus::context::Context;
 use crate::consensus::context::host::Effect;
@@ -74,6 +74,8 @@ pub(crate) struct Replica {
     pub ledger: Ledger,
     pub lasting: Lasting,
     storage: Storage,
+    /// How far the ledger has come on its way to a goal, and until when more blocks are expected.
+    last_fetched: (u64, Duration),
     hurry: Hurry,
     mending: Mending,
     /// The ledger was loaded without a key that the chip now has again.
@@ -120,6 +122,7 @@ impl Replica {
             proposer: Proposer::default(),
             proposer_term: 0,
             storage,
+            last_fetched: Default::default(),
             hurry: Hurry::default(),
             mending: Mending::default(),
             must_reload: false,
@@ -236,7 +239,12 @@ impl Replica {
     }
 
     fn tend_store(&mut self, cx: &mut Context) {
-        self.storage.is_awaited |= self.pending.is_some();
+        let through = self.ledger.through();
+        if self.pending.is_some() && self.last_fetched.0 != through {
+            self.last_fetched = (through, cx.now + cx.ticks(FETCHING_TICKS));
+        }
+        self.storage.is_fetching = cx.now < self.last_fetched.1;
+        self.storage.is_awaited |= self.pending.is_some() && !self.storage.is_fetching;
         let (tuning, line) = (&cx.situation.tuning, &mut cx.long_merges);
         if let Some(merge) = self.storage.tend(&mut self.ledger, tuning, line) {
             cx.tell(Effect::Store(merge));

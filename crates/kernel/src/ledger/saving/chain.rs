@@ -4,9 +4,9 @@
 //! A *block* runs from one cut to the next, and is sealed by itself, under its name. A flush writes the open block as far
 //! as it has come, and a later one writes it again under a new name. Only a purge or a repair overwrites one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +43,9 @@ pub(crate) struct Block {
 }
 
 /// Some bits of each account whose record a block has, so that a purge need not read the other blocks.
-#[derive(Clone)]
-pub(crate) struct Holders(Arc<[u32]>);
+/// They are unknown until the block has been read.
+#[derive(Clone, Default)]
+pub(crate) struct Holders(Arc<OnceLock<Vec<u32>>>);
 
 impl Holders {
     fn of(mut rows: &[u8]) -> Self {
@@ -55,11 +56,18 @@ impl Holders {
     pub fn among(keys: impl Iterator<Item = Key>) -> Self {
         let mut all = Vec::from_iter(keys.map(|it| (it.spread() >> 32) as u32));
         all.sort_unstable();
-        Self(all.into())
+        Self(Arc::new(all.into()))
     }
 
     pub fn may_meet(&self, others: &Self) -> bool {
-        self.0.iter().any(|it| others.0.binary_search(it).is_ok())
+        let others = others.0.get().map_or(&[][..], Vec::as_slice);
+        let meet = |own: &Vec<u32>| own.iter().any(|it| others.binary_search(it).is_ok());
+        self.0.get().map_or(!others.is_empty(), meet)
+    }
+
+    /// Says whether they were unknown.
+    pub fn learn_from(&self, block: &Block) -> bool {
+        (block.holders.0.get()).is_some_and(|it| self.0.set(it.clone()).is_ok())
     }
 }
 
@@ -161,7 +169,8 @@ impl Block {
     pub fn write(&self, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
         let sealed = self.seal(keys);
         let sealed = sealed.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
-        Self::put(disk, keys, self.name, sealed)
+        Self::put(disk, keys, self.name, sealed)?;
+        disk.sync(&self.name.to_string())
     }
 
     /// Of all its file.
@@ -196,11 +205,12 @@ impl Block {
         }
     }
 
+    /// The caller syncs it.
     fn put(disk: &mut impl Disk, keys: &Keys, name: Name, sealed: Vec<u8>) -> io::Result<()> {
         let file = name.to_string();
         // It may be both fetched and made. A power cut in rewriting it would leave a hole before the later ones.
         if Self::open(disk, keys, name).is_some() {
-            return disk.sync(&file);
+            return Ok(());
         }
         let (offset, sealed) = (0, parity::with_trailer(sealed));
         // Its parity may still make up for the damage, and no other disk may have more.
@@ -215,8 +225,7 @@ impl Block {
                 }],
             );
         }
-        disk.write(&file, offset, &sealed)?;
-        disk.sync(&file)
+        disk.write(&file, offset, &sealed)
     }
 }
 
@@ -224,8 +233,8 @@ impl Block {
 #[derive(Default)]
 pub(crate) struct Chain {
     links: VecDeque<(Name, Restates, Holders)>,
-    /// Those that have left it, until sound segments have their rows. Their files stay for as long, and must be purged.
-    pub loose: Vec<(Name, Holders)>,
+    /// Those that have left it, or that a start has not replayed. They must be purged for as long as their files stay.
+    pub loose: BTreeMap<Name, Holders>,
     /// Those of the last window, which can be written again from here.
     recent: VecDeque<Arc<Block>>,
     pub unwritten: Vec<Arc<Block>>,
@@ -254,7 +263,7 @@ impl Chain {
 
     pub fn holders(&self) -> Vec<(Name, Holders)> {
         let linked = self.links.iter().map(|(name, _, it)| (*name, it.clone()));
-        linked.chain(self.loose.iter().cloned()).collect()
+        linked.chain(self.loose.clone()).collect()
     }
 
     /// In the blocks that may yet be written from memory.
@@ -308,7 +317,7 @@ impl Chain {
         while self.links.len() > 1
             && let Some((name, _, holders)) = self.links.pop_front_if(|it| can_go(&it.0))
         {
-            self.loose.push((name, holders));
+            self.loose.insert(name, holders);
         }
     }
 

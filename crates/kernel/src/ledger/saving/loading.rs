@@ -139,6 +139,12 @@ impl Ledger {
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
                 ledger.store.drop_loose_segments();
+                // In a block of another history, a record may be newer than the row that seems to end it.
+                for name in blocks {
+                    if !ledger.chain.has(&name) && ledger.may_stand_on(&name) {
+                        ledger.chain.loose.entry(name).or_default();
+                    }
+                }
                 return Self {
                     found_damage,
                     ..ledger

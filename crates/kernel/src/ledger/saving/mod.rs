@@ -8,5 +8,6 @@ pub(crate) mod chain;
 mod digests;
 mod loading;
 pub(crate) mod purge;
+pub(crate) mod rescue;
 pub(crate) mod storage;
 pub(crate) mod worker;

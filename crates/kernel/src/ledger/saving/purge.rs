@@ -4,7 +4,7 @@
 use std::io;
 
 use crate::base::hardware::Disk;
-use crate::base::tuning::OVERWRITE_BYTES;
+use crate::base::tuning::{BLOCKS_PER_PURGE, OVERWRITE_BYTES};
 use crate::governance::keys::Keys;
 use crate::ledger::Ledger;
 use crate::ledger::saving::chain::{Block, Holders};
@@ -23,6 +23,8 @@ pub(crate) struct Purged {
     pub successors: Successors,
     /// They may still have such records.
     pub unread_blocks: Vec<Name>,
+    /// It has left some blocks to the next.
+    pub is_partial: bool,
 }
 
 impl Purge {
@@ -60,11 +62,16 @@ impl Purge {
             }
             batch.extend(partition.overwrites(disk, heads));
         }
-        for (name, _) in (self.blocks.iter()).filter(|(_, it)| it.may_meet(&self.holders)) {
+        let mut first_readings = 0;
+        for (name, holders) in (self.blocks.iter()).filter(|(_, it)| it.may_meet(&self.holders)) {
+            if first_readings == BLOCKS_PER_PURGE {
+                break;
+            }
             let Some(opened) = Block::open(disk, keys, *name) else {
                 unread_blocks.push(*name);
                 continue;
             };
+            first_readings += usize::from(holders.learn_from(&opened.block));
             let blanked = opened.block.blanked(|it| self.successors.end(it, heads));
             batch.extend(blanked.and_then(|it| it.overwrite(keys)));
             if is_full(&batch) {
@@ -75,6 +82,7 @@ impl Purge {
         Ok(Purged {
             successors: self.successors,
             unread_blocks,
+            is_partial: first_readings == BLOCKS_PER_PURGE,
         })
     }
 }

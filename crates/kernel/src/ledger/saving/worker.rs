@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::purge::{Purge, Purged};
+use super::rescue::Rescue;
 use crate::base::Seat;
 use crate::base::hardware::Disk;
 use crate::base::keyring::Epoch;
@@ -55,6 +56,7 @@ pub(crate) enum Task {
     Purge(Box<Purge>),
     /// Into this epoch, without the pages that were so found to be lost.
     Reseal(Arc<Segment>, (Epoch, Finding)),
+    Rescue(Rescue),
     Load(Option<Bridge>),
     LookUp(Step),
     /// Lists the accounts whose records these lack.
@@ -169,6 +171,7 @@ impl<D: Disk> StoreWorker<D> {
             // An unread buffer may have the page that seems lost, and knows only the file's present name.
             Task::Reseal(..) if !mend_what_is_torn(disk, keys, log)? => Done::Merged(None),
             Task::Reseal(it, how) => Done::Merged(it.reseal(disk, keys, how)?.map(Box::new)),
+            Task::Rescue(it) => Done::Merged(it.run(disk, keys)?.map(Box::new)),
             Task::Load(bridge) => {
                 mend_what_is_torn(disk, keys, log)?;
                 Done::Loaded(Ledger::reload(log, disk, keys, bridge)?.into())
@@ -241,15 +244,24 @@ impl<D: Disk> StoreWorker<D> {
         self.arriving.remove(at).map(|(_, sealed)| sealed)
     }
 
-    /// Syncs a file that is being fetched. A segment that lacks its first page is given one.
-    pub fn finish(&mut self, name: Name) -> io::Result<Survey> {
-        mend_what_is_torn(&mut self.disk, &self.keys, name.log.into())?;
-        if let Some(sealed) = self.take_arriving(name)
-            && !self.made.contains(&name)
-        {
-            Block::adopt(&mut self.disk, &self.keys, name, sealed)?;
+    /// Syncs some files of one log that are being fetched, all at once. A segment that lacks its first page is given one.
+    pub fn finish(&mut self, names: &[Name]) -> io::Result<Vec<Survey>> {
+        if let Some(name) = names.first() {
+            mend_what_is_torn(&mut self.disk, &self.keys, name.log.into())?;
         }
-        self.disk.sync(&name.to_string())?;
+        for &name in names {
+            if let Some(sealed) = self.take_arriving(name)
+                && !self.made.contains(&name)
+            {
+                Block::adopt(&mut self.disk, &self.keys, name, sealed)?;
+            }
+        }
+        let files = Vec::from_iter(names.iter().map(Name::to_string));
+        (self.disk.sync_each(&files).into_iter()).collect::<io::Result<()>>()?;
+        names.iter().map(|it| self.survey_fetched(*it)).collect()
+    }
+
+    fn survey_fetched(&mut self, name: Name) -> io::Result<Survey> {
         Segment::restore_summary(&mut self.disk, &self.keys, name)?;
         let survey = self.survey(name);
         if let Some(Content::Segment(segment)) = &survey.content

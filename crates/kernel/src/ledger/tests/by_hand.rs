@@ -77,7 +77,7 @@ impl Ledger {
             folds: true,
             ..Cut::EVERYTHING
         });
-        while let (_, Some(merging)) = self.store.backlog(Some(u64::MAX)) {
+        while let Some(merging) = self.store.next_merge(u64::MAX, false) {
             self.adopt(merging.run(disk, keys, &HeadRules).unwrap().unwrap());
         }
         (0..self.window()).for_each(|_| self.begin_next_entry());

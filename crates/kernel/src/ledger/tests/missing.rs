@@ -63,7 +63,7 @@ fn a_young_segment_says_that_it_lacks_the_record() {
     own.block_without_the_record(&own, disk);
     let mut wiped = Ledger::load(own.account.home(), disk, &own.keys);
     wiped.cut(Cut::EVERYTHING);
-    let merging = wiped.store.backlog(Some(u64::MAX)).1.unwrap();
+    let merging = wiped.store.next_merge(u64::MAX, false).unwrap();
     let young = merging.run(disk, &own.keys, &HeadRules).unwrap().unwrap();
     assert!(!young.name().is_old() && young.name().lacks_records);
 }

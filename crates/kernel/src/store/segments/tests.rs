@@ -259,7 +259,7 @@ fn no_row_is_left_behind_a_segment_that_is_written_or_fetched_over_a_longer_layo
         if is_fetched {
             let mut worker = StoreWorker::new(disk, context(1).keys);
             worker.patch(short.name, 0, &peer.0[short.file()]).unwrap();
-            worker.finish(short.name).unwrap();
+            worker.finish(&[short.name]).unwrap();
             disk = worker.disk;
         }
         assert!(short.name == long.name && short.summary.pages() + 1 < long.summary.pages());
@@ -281,6 +281,6 @@ fn the_first_page_of_a_shorter_layout_costs_a_longer_one_no_row() {
     let mut worker = StoreWorker::new(disk, context(1).keys);
     let first = &peer.0[short.file()][..PAGE];
     worker.patch(short.name, 0, first).unwrap();
-    worker.finish(short.name).unwrap();
+    worker.finish(&[short.name]).unwrap();
     assert!(long.scrub(&worker.disk).is_empty());
 }

@@ -301,9 +301,8 @@ fn a_rotation_ends_though_a_page_is_on_no_box() {
 /// See `journal/bugs/lost-page-keeps-every-key.md`.
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 fn an_epoch_is_erased_though_a_lately_written_page_is_on_no_box() {
-    assert!(erases_an_epoch_after(|page| page[0] ^= 1), "known issue");
+    assert!(erases_an_epoch_after(|page| page[0] ^= 1));
 }
 
 #[test]

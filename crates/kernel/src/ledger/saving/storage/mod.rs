@@ -54,6 +54,10 @@ pub(crate) struct Storage {
     purging: Purging,
     /// Some box that is catching up waits for the merges that are due.
     pub is_awaited: bool,
+    /// Blocks have come faster than the usual merges could take their rows, and some of those still wait.
+    is_catching_up: bool,
+    /// Each step of the fetch would wait for a merge, and the box needs none to vote.
+    pub is_fetching: bool,
     has_had_its_turn: bool,
     pub is_loading: bool,
     /// So much waits in memory for the disk that the ledger must take no more.
@@ -120,9 +124,11 @@ impl Storage {
     ) -> Option<StoreJob> {
         ledger.store.shed(ledger.through());
         let is_free = self.may_merge();
-        let (bytes, merge) = ledger
-            .store
-            .backlog(is_free.then_some(self.flushed_through));
+        let (bytes, ample) = (
+            ledger.store.backlog(),
+            tuning.backlog_bytes / LEISURE_BACKLOG_PARTS,
+        );
+        self.is_catching_up &= bytes > ample;
         let unwritten = ledger
             .chain
             .unwritten
@@ -137,13 +143,14 @@ impl Storage {
             self.lost_bytes = 0;
         }
         self.is_awaited &= bytes > 0;
-        if self.is_merging {
+        if self.is_merging || (self.is_fetching && !self.is_awaited && bytes <= ample) {
             return None;
         }
-        let sizes = ledger.sizes;
+        let merge = (ledger.store).next_merge(self.flushed_through, self.is_catching_up);
+        let (merge, sizes) = (merge.filter(|_| is_free), ledger.sizes);
         let late = merge.as_ref().map_or(0, |it| ledger.through() - it.cut());
         let late = late as f32 / (LEISURE_WINDOWS * sizes.window) as f32;
-        let full = (bytes * LEISURE_BACKLOG_PARTS) as f32 / tuning.backlog_bytes as f32;
+        let full = bytes as f32 / ample.max(1) as f32;
         let leisure = (1.0 - late.max(full).max(self.is_awaited.into())).max(0.0);
         let is_long = (merge.iter()).any(|it| it.bytes > sizes.cuts_per_fold * sizes.cut_bytes);
         let may_begin = self.wait_in(line, ledger.log(), is_long && leisure > 0.0);
@@ -399,6 +406,7 @@ impl Files<'_> {
                 self.ledger.adopt(*segment)
             }
             Some(Content::Block(block)) if self.can_absorb() && self.would_go_on(&name) => {
+                self.storage.is_catching_up = true;
                 self.storage.is_overdue |= self.ledger.absorb(*block)
             }
             None if self.ledger.chain.has(&name) => {
@@ -439,9 +447,11 @@ impl Files<'_> {
     }
 
     /// Lets go of old blocks. Some are spare, so that a peer which was away can catch up by them. None outlasts a sweep
-    /// for that, since it may have a record that has been erased.
-    pub fn expire_blocks(&mut self) {
+    /// for that, since it may have a record that has been replaced. `listed` are the files on the disk.
+    pub fn expire_blocks(&mut self, listed: &[Name], wanted_after: u64) {
         let (kept, ledger) = (self.keeps_chain_after(), &mut *self.ledger);
+        let listed = BTreeSet::from_iter(listed);
+        ledger.chain.loose.retain(|it, _| listed.contains(it));
         let spare = SPARE_CHAIN_CUTS.max(SPARE_CHAIN_LAPS << ledger.store.bits());
         let needless = ledger
             .chain
@@ -450,8 +460,7 @@ impl Files<'_> {
             .skip_while(|it| it.cut.index > kept);
         let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
         let swept = ledger.progress.schedule.sweeps_began[1];
-        ledger.chain.expire(kept.min(too_old.max(swept)));
-        (ledger.chain.loose).retain(|(it, _)| !ledger.store.covers(Worth::Sound, it, u64::MAX));
+        (ledger.chain).expire(kept.min(too_old.min(wanted_after).max(swept)));
         // A block that the ledger has stopped needing is kept until the next flush, which a quiet log puts off.
         let freed = self.storage.needs_chain_after + 1..=ledger.needs_chain_after();
         let oldest = ledger.chain.names().next();

@@ -69,7 +69,7 @@ impl Storage {
         // Nothing would ever mend a loose one.
         done.unread_blocks.retain(|it| ledger.chain.has(it));
         self.purging = Purging::Resting(now + PURGE_TIME);
-        if done.unread_blocks.is_empty() {
+        if done.unread_blocks.is_empty() && !done.is_partial {
             ledger.store.end_purge(&done.successors);
         }
         self.doubted_blocks.extend(done.unread_blocks);

@@ -1,5 +1,6 @@
 //! A ledger and its files against a map in memory. Heads are counters here, so no rule is involved.
 
+mod absences;
 mod bounds;
 mod fetching;
 mod piecing;
@@ -53,6 +54,9 @@ struct Copy {
     model: Model,
     dice: SmallRng,
     term: u64,
+    /// By a peer that is away.
+    wanted_after: u64,
+    accounts: u16,
 }
 
 fn account(number: u16) -> AccountHash {
@@ -85,6 +89,8 @@ impl Copy {
             model: Model::new(),
             dice: SmallRng::seed_from_u64(seed),
             term: 2,
+            wanted_after: u64::MAX,
+            accounts: 300,
         }
     }
 
@@ -102,7 +108,7 @@ impl Copy {
         let (term, index) = (self.term, self.ledger.through() + 1);
         self.ledger.begin_entry(Position { term, index });
         for _ in 0..changes {
-            let account = account(self.dice.random_range(0..300));
+            let account = account(self.dice.random_range(0..self.accounts));
             let (count, kept, changed) = self.model.entry(account).or_default();
             self.ledger.standing.totals.enrollments += u64::from(*count == 0);
             let new = [self.dice.random(); 100];
@@ -165,8 +171,8 @@ impl Copy {
             merged.into_iter().for_each(|it| self.ledger.adopt(it));
             self.storage.is_merging = false;
         }
-        self.files().expire_blocks();
-        let names = self.names();
+        let (names, wanted_after) = (self.names(), self.wanted_after);
+        self.files().expire_blocks(&names, wanted_after);
         for name in self.files().needless(names.into_iter()) {
             self.worker.disk.0.remove(&name.to_string());
         }
@@ -309,7 +315,7 @@ fn a_log_that_falls_quiet_flushes_once_to_let_go_of_a_block_that_has_left_the_wi
     }
     let oldest = copy.files().blocks().next().unwrap();
     (0..sizes.window).for_each(|_| copy.apply(0, false));
-    copy.files().expire_blocks();
+    copy.files().expire_blocks(&[], u64::MAX);
     assert!(copy.storage.is_overdue && copy.names().contains(&oldest));
     copy.work();
     assert!(!copy.storage.is_overdue && !copy.names().contains(&oldest));
@@ -402,7 +408,7 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     let sound = copy.worker.disk.file(&name.to_string()).clone();
     // A write that a power cut tears may leave anything.
     copy.worker.patch(name, 0, &[0; 16]).unwrap();
-    copy.worker.finish(name).unwrap();
+    copy.worker.finish(&[name]).unwrap();
     let flushed = copy.files().flushed_through();
     copy.restart();
     assert_eq!(copy.ledger.through(), flushed);
@@ -410,7 +416,14 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     copy.worker.disk.file(&name.to_string())[0] ^= 1;
     assert_eq!(copy.worker.survey(name).damaged_pages(), [0]);
     copy.worker.patch(name, 0, &sound).unwrap();
-    assert!(copy.worker.finish(name).unwrap().damaged_pages().is_empty());
+    assert!(
+        copy.worker
+            .finish(&[name])
+            .unwrap()
+            .remove(0)
+            .damaged_pages()
+            .is_empty()
+    );
 }
 
 #[test]
@@ -482,7 +495,14 @@ fn a_spoiled_first_page_is_written_anew_from_the_rows() {
     for name in segments.iter().map(|it| it.name()) {
         let sound = copy.worker.disk.file(&name.to_string()).clone();
         copy.worker.disk.file(&name.to_string())[..PAGE].fill(7);
-        assert!(copy.worker.finish(name).unwrap().damaged_pages().is_empty());
+        assert!(
+            copy.worker
+                .finish(&[name])
+                .unwrap()
+                .remove(0)
+                .damaged_pages()
+                .is_empty()
+        );
         assert!(*copy.worker.disk.file(&name.to_string()) == sound);
     }
 }
@@ -497,7 +517,14 @@ fn a_peers_spoiled_page_is_not_written_over_a_good_one() {
     let block = copy.files().blocks().last().unwrap();
     for name in [copy.files().segments(Partition::ALL)[0].name(), block] {
         copy.worker.patch(name, 0, &[7; 2 * PAGE]).unwrap();
-        assert!(copy.worker.finish(name).unwrap().damaged_pages().is_empty());
+        assert!(
+            copy.worker
+                .finish(&[name])
+                .unwrap()
+                .remove(0)
+                .damaged_pages()
+                .is_empty()
+        );
     }
 }
 
@@ -843,7 +870,7 @@ fn a_log_keeps_the_turn_for_one_merge_and_has_no_leisure_long_before_its_backlog
     assert_eq!(line, [1, 0]);
 
     let tuning = Tuning {
-        backlog_bytes: 4 * copy.ledger.store.backlog(None).0,
+        backlog_bytes: 4 * copy.ledger.store.backlog(),
         ..Tuning::USUAL
     };
     let merge = copy.storage.tend(&mut copy.ledger, &tuning, &mut line);

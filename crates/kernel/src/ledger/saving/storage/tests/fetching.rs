@@ -20,7 +20,12 @@ fn fetch(over_a_bad_sector: bool, from_a_spoiled_copy: bool) -> (bool, bool) {
     for (page, bytes) in sent.chunks(PAGE).enumerate().rev() {
         worker.patch(name, page as u64, bytes).unwrap();
     }
-    let opens = worker.finish(name).unwrap().damaged_pages().is_empty();
+    let opens = worker
+        .finish(&[name])
+        .unwrap()
+        .remove(0)
+        .damaged_pages()
+        .is_empty();
     (opens, *worker.disk.files.file(&file) == sound)
 }
 

@@ -117,7 +117,7 @@ fn a_merge_that_meets_damage_leaves_the_file_that_it_had_made_before_a_restart()
     copy.ledger.cut(Cut::EVERYTHING);
     let (store, disk) = (&copy.ledger.store, &mut copy.worker.disk);
     let merge = |disk: &mut MemoryDisk| {
-        let merging = store.backlog(Some(u64::MAX)).1.unwrap();
+        let merging = store.next_merge(u64::MAX, false).unwrap();
         merging.run(disk, &copy.keys, &Counters).unwrap()
     };
     let output = merge(disk).unwrap();

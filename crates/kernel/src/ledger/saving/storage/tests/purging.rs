@@ -13,7 +13,7 @@ use crate::store::segments::Successors;
 use crate::store::{Step, Stock};
 
 impl Copy {
-    fn purge(&mut self) {
+    pub(super) fn purge(&mut self) {
         self.blank();
         self.work();
     }
@@ -27,7 +27,7 @@ impl Copy {
     }
 
     /// In any file.
-    fn ended_records(&self) -> usize {
+    pub(super) fn ended_records(&self) -> usize {
         let has_ended = |row: &Row| {
             let (_, kept, _) = self.model[&row.key.account()];
             row.record.is_secret() && kept.is_none_or(|it| row.record != Record::Some(&[it; 100]))
@@ -266,8 +266,9 @@ fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() 
     let torn = names.find(|it| !worker.survey(*it).damaged_pages().is_empty());
     assert!(
         worker
-            .finish(torn.unwrap())
+            .finish(&[torn.unwrap()])
             .unwrap()
+            .remove(0)
             .damaged_pages()
             .is_empty()
     );
@@ -275,7 +276,7 @@ fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() 
 
 impl Copy {
     /// With no entry, so that no merge follows.
-    fn end_every_record(&mut self) {
+    pub(super) fn end_every_record(&mut self) {
         for (account, (_, kept, _)) in &mut self.model {
             let row = Row::new(Key::of(*account), &[99; 4], Record::None);
             self.ledger.store.note_if_successor(row, &Counters);
@@ -294,7 +295,7 @@ fn a_buffer_that_is_read_late_brings_back_no_record_that_has_since_been_blanked(
 
     copy.worker.disk = disk.files;
     for name in copy.names() {
-        let survey = copy.worker.finish(name).unwrap();
+        let survey = copy.worker.finish(&[name]).unwrap().remove(0);
         copy.files().take(survey);
     }
     // Only the page that was torn is written again, and a mended page is purged anew.
@@ -331,7 +332,6 @@ fn blocks_that_are_kept_for_a_lost_pages_sake_are_purged_too() {
 
 /// A start knows of no damage until it has read every page, so it replays only the blocks that sound segments would need.
 #[test]
-#[should_panic(expected = "known issue")]
 fn so_are_those_that_a_start_has_not_replayed() {
     let mut copy = Copy::of_scale(5, 64);
     copy.serve(600);
@@ -346,20 +346,19 @@ fn so_are_those_that_a_start_has_not_replayed() {
     }
     copy.restart();
     (copy.files().unchecked().into_iter()).for_each(|it| copy.scrub(it));
+    // A repair begins with the segments on this disk that would fill some of the gap.
+    let gap = copy.files().gaps()[0];
+    for name in copy.names() {
+        if copy.files().would_fill(gap, &name) {
+            copy.scrub(name);
+        }
+    }
     copy.work();
     copy.end_every_record();
     copy.purge();
-    let is_unknown = |it: &Name| {
-        copy.ledger
-            .chain
-            .holders()
-            .iter()
-            .all(|(name, _)| name != it)
-    };
-    let has_missed_some = (copy.names().iter()).any(|it| it.partition.is_none() && is_unknown(it));
-    let left = copy.ended_records();
-    assert!(left == 0 || has_missed_some);
-    assert_eq!(left, 0, "known issue");
+    let is_loose = |it: &Name| it.partition.is_none() && !copy.ledger.chain.has(it);
+    assert!(copy.names().iter().any(is_loose));
+    assert_eq!(copy.ended_records(), 0);
 }
 
 /// See `journal/bugs/blank-outlives-a-rollback.md`.
@@ -376,7 +375,7 @@ fn a_box_that_has_a_blank_and_not_its_erasure_does_not_pass_for_whole() {
     assert!(stock != Stock::Full, "known issue: a blank is no hole");
 }
 
-fn next_epoch(keys: &Keys) -> Epoch {
+pub(super) fn next_epoch(keys: &Keys) -> Epoch {
     let (key, mut keyring) = (EpochKey::new([1; 32]), Keyring::default());
     let epoch = Epoch::of(1, &key);
     keyring.keys.insert(epoch, key);
