@@ -189,9 +189,8 @@ fn answer(cx: &mut Context, to: Seat, via: Seat, since: Duration, until: Duratio
     if std::mem::replace(&mut sent.answered, until) == until {
         return None;
     }
-    // The receiver's reading of this clock may be out by a tick. After a pause, the first frames are slow to leave.
-    let slack = (until.saturating_sub(since) / 3).clamp(at.ticks(2), at.ticks(COMPLAINT_TICKS));
-    let overdue = since.saturating_add(at.ticks(1))..until.saturating_sub(slack);
+    // The receiver's reading of this box's clock may be out by a tick.
+    let overdue = since.saturating_add(at.ticks(1))..until.saturating_sub(at.ticks(1));
     if !sent.frames.iter().any(|(sent, _)| overdue.contains(sent)) {
         // If this is lost, the next complaint shows it.
         let idle = Wire::of_host(&Message::Silence(Silence::Idle));
