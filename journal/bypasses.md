@@ -32,9 +32,18 @@ The simulator ran 15 boxes at a tenth of peak, four seeds on each map (`load/gap
 | flapping | 180 to 1,020 | 150 to 170 | 500 to 1,600 | 140 to 440 |
 | one hub | 1,570 to 1,780 | 260 to 290 | 1,990 to 2,300 | 420 to 690 |
 
-Real processes ran `broken-links.toml` on 15 boxes and the world map, at 1,150 calls a second, on a machine with four times more work than cores. These are single runs, and only a sign.
-Before, the hub's worst second had 2% served, and 748 apps were told `no_majority`, with the generator 350 ms late. With a first build of bypasses it had 75%, none was told so, and the worst site's p99 was 942 ms.
-In every other phase and run of the new build the generator was a second or more late, but for a deaf site, whose p99 went from 1,090 to 1,020 ms.
+Real processes ran `broken-links.toml` on 15 boxes and the even map, at 1,150 calls a second with cold phones. Each build ran once, on a busy machine, with the generator at most 24 ms late in any fault. No call failed.
+
+| | worst site's p99, ms: before | after | worst second's share: before | after |
+|---|---|---|---|---|
+| a link cut | 403 | 150 | 0.88 | 0.96 |
+| cut one way | 399 | 167 | 0.90 | 0.91 |
+| flapping | 401 | 148 | 0.87 | 0.92 |
+| one hub | 2,140 | 407 | 0.01 | 0.77 |
+| a site hears nothing | 412 | 516 | 0.57 | 0.56 |
+
+In the hub 149 apps were told `no_majority` before, and none after. Its share misses the aim of 0.8. The deaf site's log had a leader after 0.97 s, not 1.3, and its people gained nothing by that.
+On the world map the hub's share went from 0.02 to 0.75, with a p99 of 942 ms. But the generator was 350 and 58 ms late, and in the other faults by seconds.
 
 **45 boxes were not measured.** They got four cores, and served almost nothing even before the first fault. We had no run of the old build to set beside that.
 
@@ -42,6 +51,7 @@ In every other phase and run of the new build the generator was a second or more
 
 - While a bypass is open and the link works, frames between those two sites arrive twice, and so may a batch in a log. It stays open for twice the silence, and 2.1 s at most.
 - On that starved machine, bypasses opened with no link cut, since the lab's own relays were late. Each then adds frames. We have not shown that this cannot prolong an overload.
+- Real boxes open bypasses on waking from a short pause, which simulated ones do not. The cause is not traced. "Allow a box that wakes from a pause more time before its frames count as lost" took them only from 165 to 156 in `hiccups.toml`, and was reverted.
 - A lost packet can stall a link for long enough to open one. **We did not measure links that lose packets.**
 - A box keeps the last 560 ms of what it has sent on each wide link, and at most 1 MiB of it.
 - Release 0.3.0 cannot read a complaint, so none is sent before format 7.

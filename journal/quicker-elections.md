@@ -41,6 +41,9 @@ Real processes ran `lost-sites.toml` on 15 boxes and the world map, at 1,150 cal
 
 **Two aims are missed on that map:** 0.6 s for two deaths, and half served when two sites fall silent. The three sites that are left need each other's votes, so a pre-vote and a vote take two of their longest round trips.
 
+We tuned nothing on `hiccups.toml`. In two runs on the even map its six pauses of up to 0.35 s and its disk stalls cost no election, and its crashes one for each leader killed.
+With 12 of 15 disks taking 150 ms a sync, or in the stalls just before that, one second had only 36% served.
+
 ## Wrong guesses
 
 - **Any box with the longest log will do.** With two sites paused on the world map, São Paulo went first, and needed Singapore's vote. The log stood still for 1.6 s. Hence the preference for a near box.
