@@ -45,7 +45,9 @@ Real processes ran `broken-links.toml` on 15 boxes and the even map, at 1,150 ca
 In the hub 149 apps were told `no_majority` before, and none after. Its share misses the aim of 0.8. The deaf site's log had a leader after 0.97 s, not 1.3, and its people gained nothing by that.
 On the world map the hub's share went from 0.02 to 0.75, with a p99 of 942 ms. But the generator was 350 and 58 ms late, and in the other faults by seconds.
 
-**45 boxes were not measured.** They got four cores, and served almost nothing even before the first fault. We had no run of the old build to set beside that.
+**45 boxes collapsed in both our runs, and the cause is not traced.** In the first they got four cores, and served almost nothing even before any fault.
+In the second, at 760 calls a second on five to eight cores of a busy machine, they served through the cut and the one-way cut. Calls began to fail as the link flapped, and service had not returned 25 s later. The checker found no wrong answer.
+It may be a lack of CPU alone, or the copies may feed it.
 
 ## What it costs, and what is left
 
