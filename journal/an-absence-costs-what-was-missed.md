@@ -19,6 +19,8 @@ The blocks after that point stay in the chain until ten minutes after the peer i
 - **A sweep begins.** The kernel sees to that, so no rotation waits. One absence of an hour in twenty meets the daily sweep.
 - **The lender restarts.** A start replays only what it needs. The asker tries four peers that are ahead of it before it is loaded anew. Neighbours that were away with it used to count among those four, and no longer do.
 
+A first version kept one position for each peer. A short absence then used up the limit of a long one that followed, which probably caused one failure of the test on processes.
+
 ## A wrong guess: that the blocks are the cost
 
 Each block that a box learns ends in a cut, and the usual merge rewrites the partition's young segment: about 5 MB for 256 KiB. So 27 GB of blocks would have cost 540 GB of merges, far more than being loaded anew. Merging several cuts at once does not help, since one lap is more than memory may hold.
@@ -40,6 +42,7 @@ Five processes, 80 ms apart, on four cores of a machine with four times as much 
 | store; enrollments a second; for | disk | votes after, before | after |
 |---|---|---|---|
 | 1 GB; 2,500; 80 s | syncs of 50 ms | 15.7 s, built for release | under 8 s, in a debug build |
+| the same, but its disk is empty; the second load ran for 40 s | syncs of 50 ms | 19.6 s, built for release | 12.8 s, in a debug build |
 | 230 MB; 3,000; 100 s | syncs of 20 ms, reads at 25 MB/s | 34 s for release, and 26 in a debug build | under 10 s, in a debug build |
 
-[The stall](bugs/slow-lender-stalls-a-rebuild.md) has its causes. Before, an empty disk of 1 GB took 18 to 20 s, and 5 to 6 s of CPU. With half of one core free its roofline is therefore about 11 s, where links and the pace would allow 2. What lending costs people was not measured.
+[The stall](bugs/slow-lender-stalls-a-rebuild.md) has its causes. An empty disk of 1 GB took 5 to 6 s of CPU, and now takes 4.3. With half of one core free its roofline is therefore about 9 s, where links and the pace would allow 2. What lending costs people was not measured.
