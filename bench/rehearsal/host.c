@@ -31,6 +31,7 @@
 #define LOCKS 1024
 #define SECTOR 512
 #define BLOCK 4096
+#define SCAN_STEP (64 * BLOCK)
 
 struct host {
     int64_t clock_ahead_s, disk_is_full;
@@ -47,6 +48,8 @@ struct host {
     // This call fails with this error on the disk's files, and a write also on the chip's. In each round but 0 it
     // fails only once for each file.
     int64_t failing_call, failing_error, failing_round, failures;
+    // For each step in the reading of a whole segment. A small disk then takes as long to check as a large one.
+    int64_t scan_ms;
 };
 
 enum call { LIST = 1, OPEN, READ, WRITE, SYNC, REMOVE };
@@ -170,6 +173,7 @@ int statx(int fd, const char *path, int flags, unsigned mask, struct statx *foun
 }
 
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+    if (host && host->scan_ms && length == SCAN_STEP && offset % SCAN_STEP == 0) usleep(host->scan_ms * 1000);
     return fails(READ, fd, "") ? -1 : REAL(pread64)(fd, bytes, length, offset);
 }
 

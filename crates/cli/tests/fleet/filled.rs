@@ -225,7 +225,7 @@ async fn a_segment_that_has_lost_its_first_page_still_lends_the_last_copy_of_ano
 }
 
 /// One for each box, once the first fold has replaced the filled one.
-async fn folded_segments_of_log_3(fleet: &LocalFleet) -> Vec<PathBuf> {
+pub async fn folded_segments_of_log_3(fleet: &LocalFleet) -> Vec<PathBuf> {
     let mut found = Vec::new();
     eventually("every box has folded log 3", async || {
         found = Vec::from_iter(fleet.boxes().iter().flat_map(crate::disks::segments));

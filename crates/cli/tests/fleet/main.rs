@@ -39,6 +39,8 @@ mod ssh;
 mod successor;
 mod terminal;
 mod typos;
+#[cfg(target_os = "linux")]
+mod unread;
 mod upkeep;
 mod versions;
 mod waves;

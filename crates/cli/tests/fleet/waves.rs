@@ -67,3 +67,45 @@ async fn a_box_that_has_yet_to_obey_its_command_is_not_counted_on() {
     assert!(error.contains("box 1 was not restarted"), "{error}");
     assert_eq!(commanded, [0, 1]);
 }
+
+/// Boxes 0 and 1 vote, and none can tell yet that they lack a page. With box 2 emptied, only two boxes would have it.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[ignore = "slow"]
+async fn no_disk_is_emptied_on_the_strength_of_boxes_that_have_not_read_theirs() {
+    use crate::filled::within;
+    use crate::unread::Unread;
+
+    let unread = Unread::fleet().await;
+    let (dir, boxes) = (&unread.dir, unread.fleet.boxes());
+    for one in &boxes[..2] {
+        unread.rot(one);
+        one.restart().unwrap();
+        eventually("it is present", async || Unread::is_present(one).await).await;
+    }
+    let mut restart = within(dir, "fleet restart --dir fleet --only 2 --patience 8");
+    restart.args(["--command", "touch emptied && rm fleet/boxes/$SEAT/disk/*"]);
+    let output = run(&mut restart, "");
+    assert!(!dir.path().join("emptied").exists(), "the command has run");
+    assert_fails(&output, "it is not safe to restart box 2");
+    for one in &boxes[..2] {
+        assert!(Unread::is_present(one).await);
+        one.host().unwrap().set_scan_ms(0).unwrap();
+    }
+
+    let operator = Operator::meet(unread.fleet.folder().admins().unwrap()).await;
+    let restart = Restart {
+        operator: &operator.unwrap(),
+        margin: 1,
+        at_once: 1,
+        patience: PATIENCE,
+    };
+    let empty = async |seat: usize| {
+        boxes[seat].wipe()?;
+        assert!(unread.sound_copies() >= 3);
+        boxes[seat].restart()
+    };
+    restart.all(&[2], empty, |_, _| ()).await.unwrap();
+    unread.fleet.wait_until_ready(PATIENCE).await.unwrap();
+    assert_eq!(unread.sound_copies(), 5);
+}

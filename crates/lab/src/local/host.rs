@@ -50,6 +50,7 @@ enum Setting {
     FailingError,
     FailingRound,
     Failures,
+    ScanMs,
 }
 
 /// In the order of `enum call`.
@@ -92,7 +93,7 @@ pub struct Slowness {
 impl Host {
     pub(super) fn new(library: &Path, home: PathBuf, hosts: Hosts) -> Result<Self> {
         let settings = File::create(home.join("host"))?;
-        settings.set_len((Setting::Failures as u64 + 1) * 8)?;
+        settings.set_len((Setting::ScanMs as u64 + 1) * 8)?;
         let host = Self {
             library: library.into(),
             home,
@@ -117,6 +118,11 @@ impl Host {
         self.set(Setting::SyncMs, slowness.sync_ms)?;
         self.set(Setting::DelayMs, slowness.delay_ms)?;
         self.set(Setting::LossPpm, slowness.loss_ppm)
+    }
+
+    /// Each 256 KiB of a segment that is read from end to end takes so long. Calls and merges are as fast as ever.
+    pub fn set_scan_ms(&self, ms: i64) -> Result<()> {
+        self.set(Setting::ScanMs, ms)
     }
 
     /// No file on a full disk can grow.
