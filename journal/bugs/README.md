@@ -303,6 +303,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [Restarts that never overlapped closed the vault](spaced-restarts-close-the-vault.md)
 - [A step of the slow pass could keep a full disk from being tidied](slow-pass-blocks-the-tidying.md)
+- [A second start voted on half-fetched segments](doubt-ends-before-the-reading.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
 - [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
 - [A box with a hung disk kept a damaged majority from serving](hung-box-claims-to-be-whole.md)
