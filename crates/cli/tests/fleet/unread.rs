@@ -27,7 +27,8 @@ impl Unread {
     pub async fn fleet() -> Self {
         let (_turn, dir) = (turn(5).await, TempDir::new().unwrap());
         fs::write(dir.path().join("workload.toml"), WORKLOAD).unwrap();
-        let lay_out = format!("lay-out --dir fleet --site {}", ["127.0.0.1"; 5].join(","));
+        let sites = " --site 127.0.0.1".repeat(5);
+        let lay_out = format!("lay-out --dir fleet --cheap-stretching{sites}");
         succeed(&mut within(&dir, &lay_out), "");
         let fill = "fill workload.toml --dir fleet --accounts 200000";
         succeed(&mut within(&dir, fill), "");

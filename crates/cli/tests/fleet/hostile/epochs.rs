@@ -38,7 +38,7 @@ pub struct BrokenChip {
 }
 
 impl BrokenChip {
-    pub fn of(rig: &Rig, number: usize) -> Self {
+    pub fn of(rig: &hushvault_lab::local::LocalFleet, number: usize) -> Self {
         rig.boxes()[number].kill();
         inside(rig.folder(), number, |chip| {
             let membership = chip.membership().unwrap();

@@ -19,6 +19,8 @@ mod rollback;
 mod strangers;
 #[cfg(feature = "tpm")]
 pub mod tpm;
+#[cfg(target_os = "linux")]
+mod unread;
 mod wire;
 
 use hushvault_kernel::order::Reopening;
