@@ -114,6 +114,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [What the old fleet has signed outlives its rollback](vouchers-outlive-a-rollback.md)
 - [A `Backup` confirmed a record that a rollback had undone](backup-confirms-an-undone-record.md)
 - [A move brought an abandoned copy into force](stale-copy-arrives.md)
+- [An older app's second `park` ended the wait](a-second-park-ends-the-wait.md)
 - [A prepared app heard `no_account` for an account that had moved](prepared-app-hears-no-account.md)
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
 - [A write that the tenth guess had overtaken was acknowledged](early-answer-after-a-lock.md)

@@ -9,7 +9,7 @@ use crate::governance::amendment::{
     Amendment, CharterCommand, InForce, Inheritance, Provision, Tenure,
 };
 use crate::governance::epochs::Rotation;
-use crate::governance::formats::AFTER_0_2_0;
+use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::governance::order::Signed;
 use crate::ledger::Committed;
 
@@ -114,12 +114,13 @@ impl Ledger {
         })
     }
 
-    /// Whether an order has given up exactness since a successor was named.
+    /// Whether an order has given up exactness since a successor was named. Boxes of 0.3.0 do not ask.
     pub(crate) fn may_have_undone_a_leaving(&self) -> bool {
         let commands = self.charter_commands.iter().map(|(_, command)| command);
         let names = |it: &CharterCommand| matches!(it, CharterCommand::Amend(it) if matches!(it.order.change, Provision::Successor { .. }));
-        (commands.skip_while(|it| !names(it)))
-            .any(|it| matches!(it, CharterCommand::ReopenedInexactly(_)))
+        self.in_force.format >= AFTER_0_3_0
+            && (commands.skip_while(|it| !names(it)))
+                .any(|it| matches!(it, CharterCommand::ReopenedInexactly(_)))
     }
 
     /// The newest first.

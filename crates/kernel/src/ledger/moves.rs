@@ -284,8 +284,9 @@ impl Head {
             Step::Date => return self.learn(Fact::Dated),
             // It keeps its index, or a move that is repeated would never end. An order can only bring its like back.
             Step::ParkAgain(parking, ..) => {
+                let before_the_eviction = self.transit;
                 self.occupy(Fact::Enrolled);
-                self.transit.unwrap_or(Transit::Parked(parking))
+                before_the_eviction.unwrap_or(Transit::Parked(parking))
             }
             Step::Park(parking, _) => {
                 self.occupy(Fact::Enrolled);

@@ -18,7 +18,7 @@ pub(crate) struct Closing {
     /// It counts ticks of service, so that an outage or a clock that leaps leaves a retry its time.
     served: Duration,
     /// Each with when it is due, and an entry by which it was locked. Every box keeps the list, since any may be leader by then.
-    accounts: VecDeque<(Duration, u64, Closure)>,
+    pub(super) accounts: VecDeque<(Duration, u64, Closure)>,
 }
 
 impl Closing {

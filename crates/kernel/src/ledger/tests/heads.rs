@@ -125,6 +125,41 @@ fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
 }
 
 #[test]
+fn a_date_comes_back_beside_any_other_fields_of_a_head_with_no_record() {
+    use crate::ledger::versions::Maker;
+    let (by, from) = (id(0), u16::MAX);
+    let writes = [Maker::Change { by, from }, Maker::Deletion].map(Some);
+    let left = Transit::Left(postcard::from_bytes(&[9; 16]).unwrap());
+    let arrived = Transit::Arrived(postcard::from_bytes(&[9; 16]).unwrap());
+    let lives = [false, true].map(Ledgers::whole_life).concat();
+    for mut head in lives.into_iter().filter(|it| !it.is_closed) {
+        head.record = None;
+        for (unsettled, untold) in writes
+            .into_iter()
+            .flat_map(|it| [(it, 0), (it, 7)])
+            .chain([(None, 0)])
+        {
+            if let Some(past) = &mut head.past {
+                (past.unsettled, head.untold.0) = (unsettled, untold);
+            }
+            for transit in [None, Some(left), Some(arrived)] {
+                (head.transit, head.dated) = (transit, None);
+                let undated = head.to_bytes();
+                for index in [1, 7, 127, 128, 1 << 49, u64::MAX] {
+                    head.dated = Some(index);
+                    let bytes = head.to_bytes();
+                    assert!(bytes.len() <= u8::MAX.into());
+                    let again = Head::from_bytes(head.account, head.now, &bytes);
+                    assert_eq!(again.as_ref(), Some(&head));
+                    assert!(HeadRules.can_follow(&undated, &bytes));
+                    assert!(HeadRules.can_follow(&bytes, &undated));
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn a_merge_lets_no_tag_change_while_the_account_has_a_guess() {
     let older = Ledgers::whole_life(true).swap_remove(3);
     for tag in [None, Some(Tag([9; _]))] {

@@ -66,6 +66,23 @@ async fn a_key_that_is_moving_outlives_an_order_that_undoes_its_copy() {
     assert_has_the_key(fleets, 1).await;
 }
 
+/// See `journal/bugs/a-second-park-ends-the-wait.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn so_does_one_that_an_older_app_tries_to_move_twice() {
+    let fleets @ Fleets { old, new } = &fleets().await;
+    let before = Machines::copy(new);
+    assert!(!park_by_version(fleets).await);
+    // Tickets are dated in seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    if park_by_version(fleets).await {
+        leave_by_version(fleets).await;
+    }
+    assert_eq!(go_back(new, &[before]).await, 0);
+    go_back(old, &[]).await;
+    assert_has_the_key(fleets, 0).await;
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 #[should_panic(expected = "known issue")]

@@ -4,12 +4,13 @@ use hushvault_protocol::fleet::RootKey;
 use hushvault_protocol::moving::{Destination, Identity, Predecessor, RecordName, Whereabouts};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::token::Fingerprint;
 use hushvault_protocol::{FleetId, GUESSES};
 
 use super::*;
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_SECONDS_ABOVE;
-use crate::calls::requests::{Asked, Moving};
+use crate::calls::requests::{Asked, Closing, Mover, Moving};
 use crate::governance::Charter;
 use crate::governance::amendment::{Amendment, CharterCommand, Inheritance, Provision};
 use crate::governance::budget::Budget;
@@ -18,6 +19,7 @@ use crate::governance::order::Signed;
 use crate::governance::releases::{Approvals, TpmTerms};
 use crate::ledger::feed::Kind;
 use crate::ledger::moves::{Move, Parking, Step};
+use crate::ledger::record::Sealed;
 use crate::ledger::rulings::NoRecord;
 
 const TO: Destination = Destination([7; _]);
@@ -329,6 +331,47 @@ impl Bench {
             _ => panic!("it heard no whereabouts"),
         }
     }
+
+    fn on_tpms(mut self) -> Self {
+        let approvals = Approvals {
+            least_version: 0,
+            releases: Vec::new(),
+        };
+        let makers = Vec::new();
+        self.amend(NO_CHANGE, |it| {
+            it.tpm = Some(TpmTerms { makers, approvals })
+        });
+        self
+    }
+
+    /// Home's entries so far fall below the floors, and no later one does.
+    fn wait_for_the_floors(&mut self) {
+        let home = &mut self.logs[HOME];
+        for second in 0..=MAX_SECONDS_ABOVE + 1 {
+            home.lasting.note(home.ledger.through() + second, 1);
+        }
+    }
+
+    /// A released app's copy, under a ticket with this expiry and token.
+    fn copy_under(&self, expiry: u64, token: u8) -> (Parking, Box<Sealed>) {
+        let Step::Park(parking, record) = self.parking(TO) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&self.cx.keys, account()).unwrap();
+        record.enrollment_id = Mover::id([0; _], expiry, Fingerprint([token; _]));
+        let record = record.seal_proposed(&self.cx.keys, account());
+        (parking, record.into())
+    }
+
+    /// Whether the app that parks that copy may leave.
+    fn may_leave(&mut self, expiry: u64, token: u8) -> bool {
+        let (parking, record) = self.copy_under(expiry, token);
+        match self.serve(scoped(taking(Step::Park(parking, record)), true)) {
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Parked)) => true,
+            Decision::Answer(Answer::AllowanceSpent) => false,
+            _ => panic!("it heard something else"),
+        }
+    }
 }
 
 /// See journal/bugs/stale-copy-arrives.md and journal/bugs/copy-blocks-a-move.md.
@@ -388,15 +431,7 @@ fn a_named_copy_gives_way_only_to_an_identity_that_names_it_and_the_feed_shows_n
 #[test]
 fn on_tpms_no_app_hears_parked_until_the_copy_is_below_the_floor() {
     for is_named in [false, true] {
-        let mut bench = Bench::empty();
-        let approvals = Approvals {
-            least_version: 0,
-            releases: Vec::new(),
-        };
-        let makers = Vec::new();
-        bench.amend(NO_CHANGE, |it| {
-            it.tpm = Some(TpmTerms { makers, approvals })
-        });
+        let mut bench = Bench::empty().on_tpms();
         let park = |bench: &mut Bench| match is_named {
             true => bench.serve(offering(bench, (1, 1), 0, true)),
             false => bench.serve(scoped(taking(bench.parking(TO)), true)),
@@ -416,6 +451,76 @@ fn on_tpms_no_app_hears_parked_until_the_copy_is_below_the_floor() {
         bench.logs[HOME].lasting.note(u64::MAX, 1);
         assert!(!is_early(park(&mut bench)));
         assert_eq!(bench.deletions(), 0);
+    }
+}
+
+/// See journal/bugs/stale-copy-arrives.md.
+#[test]
+fn a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay() {
+    let mut bench = Bench::empty();
+    for (expiry, token, replaced) in [
+        (100, 1, 0),
+        (130, 1, 0),
+        (101, 2, 1),
+        (100, 1, 1),
+        (101, 2, 1),
+        (132, 2, 2),
+    ] {
+        assert!(bench.may_leave(expiry, token));
+        if replaced > 0 {
+            let (parking, record) = bench.copy_under(expiry, token);
+            let held_back = Move {
+                account: account(),
+                step: Step::ParkAgain(parking, record, 0),
+                may_evict: true,
+                order: [0, 1, 2, 3, 4],
+            };
+            bench.commit_alone(HOME, Command::Move(held_back));
+        }
+        assert_eq!(bench.deletions(), replaced);
+    }
+    bench.serve(arriving(Some(TO), FROM));
+    assert!(bench.head().in_force().is_ok());
+}
+
+/// See journal/bugs/a-second-park-ends-the-wait.md.
+#[test]
+fn on_tpms_a_copy_that_replaces_its_like_waits_as_long_as_that_would_have() {
+    let mut bench = Bench::empty().on_tpms();
+    assert!(!bench.may_leave(100, 1));
+    assert!(!bench.may_leave(101, 2));
+    bench.wait_for_the_floors();
+    assert!(bench.may_leave(1700, 3));
+    assert_eq!(bench.deletions(), 2);
+}
+
+/// See journal/bugs/vouchers-outlive-a-rollback.md. A closed account's notice is signed at once.
+#[test]
+fn on_tpms_a_locked_account_is_closed_only_once_no_order_can_undo_its_lock() {
+    let (mut bench, mut closing) = (Bench::enrolled().on_tpms(), Closing::default());
+    (0..GUESSES).for_each(|number| drop(bench.serve(trying(number))));
+    bench.cx.tuning.close_after = Duration::ZERO;
+    for is_lasting in [false, true] {
+        closing.tick(&bench.cx, &mut bench.logs);
+        assert_eq!(closing.accounts.is_empty(), is_lasting);
+        let heard = bench.serve(asking(Asked::Notice(None), FROM, false));
+        assert_eq!(matches!(heard, Decision::Stayed(None)), is_lasting);
+        bench.wait_for_the_floors();
+    }
+}
+
+/// A box of 0.3.0 would enroll it, and `invalid` says that no copy of the call can take effect.
+#[test]
+fn only_in_format_7_does_an_order_that_may_have_undone_a_leaving_bar_unused_names() {
+    for format in [6, 7] {
+        let (mut bench, fleet) = (Bench::empty(), NEIGHBOUR.fleet);
+        bench.amend(Provision::Format { format }, |_| ());
+        bench.amend(Provision::Successor { fleet }, |_| ());
+        let home = &mut bench.logs[HOME].ledger;
+        let charter = home.in_force().charter.clone();
+        home.forge(charter, CharterCommand::ReopenedInexactly(1));
+        bench.serve(bench.enrolling());
+        assert_eq!(bench.head().is_unused(), format == 7);
     }
 }
 
