@@ -49,3 +49,28 @@ A released app has only the version. The old fleet lets its record leave until i
 [The model](../crates/check/tests/check/moving/rollbacks.rs) has 471,644 states, with two phones of either kind, one change and two reopenings of the old fleet, and any number of rollbacks of the new. It finds each of seven planted bugs. It leaves out guesses, locks, erasures and a change of key. With two changes it has 4,283,430, and passed too. The simulator runs one fleet, and makes no moves.
 
 That model checked nothing while the old fleet had the record, and so missed [what that fleet had signed](bugs/vouchers-outlive-a-rollback.md). It now has locks, and checks that too, in 1,750,720 states.
+
+## An independent review
+
+It covered the old fleet's wait, the marks and the refund of a repeat.
+
+**What broke.**
+
+- [An older app's second `park` ended the new fleet's wait](bugs/a-second-park-ends-the-wait.md), and an order then lost the key. Mended.
+- Unused names were barred in format 6 too, where a box of 0.3.0 would enroll what its neighbour called `invalid`. Now only format 7 bars them.
+- The ordering by tickets had come back without its kernel test, and no test covered closing's wait. Both have one now.
+
+**What held.**
+
+- A date is read back beside every other field of a head, and merges take it.
+- The tool of 0.3.0 hears `invalid`, "update the app", at each of seven kinds of call in the old fleet's wait. It enrolls nothing, and then recovers its key with ten guesses left.
+- `Backup` in Rust and in Node passes 39 of 45 cases on boxes of 0.3.0. The other six are three cases in each language, which need marks, anchors or moves in format 7.
+- By reading, no mark depends on a password in a record of any release, and each is bound to one fleet and account. A refund removes a charge that was made, so no replay of one adds to the allowance.
+
+**What is left.**
+
+- An older app must call twice, 25 minutes apart, and the later copy replaces the earlier. So each such move takes a deletion, of 10 million by default. Once those are spent, deletions are refused, and so are such moves.
+- The guide of 0.3.0 has an app take `invalid` from `reset_password` for another key. In the wait that is not so.
+- An identity is signed at once. On paper, a `leave as` that one box has logged and never committed could return with an order that picks that box's copy. If a change of password and an identity have ended the parked copy meanwhile, the key is lost. The model has no forks of a log, and nobody has staged this.
+
+It tried no load, no wait of a real 25 minutes, no older app with a write in doubt, and neither Kotlin, Swift nor a browser.

@@ -17,7 +17,7 @@ Mended on TPMs, in format 7.
 - The first call that asks for one *dates* the head: a command stores its own index there, and any later fact clears it. The signature comes once that index is below the floors. So one rule covers a leaving, a lockout, a deletion, and the tallies that race them. A settled head has room for it.
 - A closed head has one byte and no date. So closing waits for the floors too.
 - Meanwhile a name that has left hears `invalid`, "moved". This release's apps turn that into the obstacle `moving`.
-- A name that was never used gets its voucher at once, if a successor is named. In return, once an order has given up exactness since that naming, the old fleet enrolls no such name. Without this, every first enrollment would wait 25 minutes.
+- A name that was never used gets its voucher at once, if a successor is named. In return, once an order has given up exactness since that naming, the old fleet enrolls no such name, from format 7 on. Without this, every first enrollment would wait 25 minutes.
 - A locked name gets an identity at once, which ends a copy. An order that undoes the lock gives the record another name, so that copy would be of no use.
 
 | option, on paper | why not |
