@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
+use hushvault_gateway::{Config, Xdp};
 use hushvault_link::log::{Log, last_words};
 
 const COMMIT: &str = hushvault_stamp::commit!();
@@ -23,6 +24,12 @@ struct Arguments {
     // journal entry: see docs/deploying.md.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     notice_ms: u64,
+    /// In an overload, have this network interface's driver refuse calls; needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN to start
+    // At three times its limit a gateway then serves nearly all that it can, and not a third. It is off here because
+    // it needs the interface's name and privileges. `deploy/install-gateway` gives both. See
+    // journal/refusing-in-the-driver.md.
+    #[arg(long, value_name = "INTERFACE", env = "HUSHVAULT_XDP")]
+    xdp: Option<String>,
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -56,6 +63,9 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         tracing::error!("{panic}");
         std::process::abort();
     }));
+    let config = Config::load(&arguments.config)?;
+    // Before the log has its thread.
+    let xdp = (arguments.xdp).map(|interface| Xdp::attach(&interface, &config));
     let logs = tracing_subscriber::fmt()
         .with_target(false)
         .with_writer(Log::start(std::io::stderr())?);
@@ -63,8 +73,16 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         logs if arguments.log_json => logs.json().flatten_event(true).init(),
         logs => logs.init(),
     }
+    let xdp = xdp.transpose().unwrap_or_else(|error| {
+        tracing::warn!(
+            "the network driver will refuse no call, so an overload will cost more: {error:#}"
+        );
+        None
+    });
     hushvault_gateway::run(
+        &config,
         &arguments.config,
+        xdp,
         Duration::from_millis(arguments.notice_ms),
         COMMIT,
     )

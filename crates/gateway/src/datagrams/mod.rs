@@ -16,6 +16,7 @@ use socket2::Type;
 
 use crate::hub::{Hub, Way};
 use crate::policy::{Batch, Caller, Inbox, Intake, Source};
+use crate::xdp::Xdp;
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
@@ -39,6 +40,7 @@ pub struct Ports {
     sockets: Vec<Port>,
     /// By worker.
     intakes: Vec<Mutex<Intake>>,
+    xdp: Option<Xdp>,
 }
 
 struct Port {
@@ -64,7 +66,7 @@ impl Port {
 }
 
 impl Ports {
-    pub fn bind(mut address: SocketAddr, workers: usize) -> io::Result<Self> {
+    pub fn bind(mut address: SocketAddr, workers: usize, xdp: Option<Xdp>) -> io::Result<Self> {
         // Sharing would hide that another gateway has the port, so first see that it is free.
         let alone = socket_for(address, Type::DGRAM)?;
         alone.bind(&address.into())?;
@@ -84,7 +86,11 @@ impl Ports {
             }
         }
         let intakes = (0..workers).map(|_| Mutex::default()).collect();
-        Ok(Self { sockets, intakes })
+        Ok(Self {
+            sockets,
+            intakes,
+            xdp,
+        })
     }
 
     pub fn workers(&self) -> usize {
@@ -171,11 +177,15 @@ impl Reader {
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        let count = (port
-            .state
-            .recv((&port.socket).into(), &mut buffers, &mut metas))
-        .ok()?;
+        let count = (port.state).recv((&port.socket).into(), &mut buffers, &mut metas);
+        let count = count.unwrap_or(0);
         let is_full = count == BATCH_SIZE;
+        if inbox == Inbox::Opens {
+            steer_the_driver(hub, worker, batch, is_full && intake.lag.are_most_people());
+        }
+        if count == 0 {
+            return None;
+        }
         port.is_unread.fetch_or(is_full, SeqCst);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let datagrams = || {
@@ -218,6 +228,23 @@ impl Reader {
     }
 }
 
+/// After each read of new opens. `do_people_wait` if that has left some, and they are no flood.
+fn steer_the_driver(hub: &Hub, worker: usize, batch: Batch, do_people_wait: bool) {
+    let Some(valve) = hub.ports.xdp.as_ref().map(|it| it.valve(worker)) else {
+        return;
+    };
+    let refused = valve.take_refused();
+    if refused > 0 || batch == Batch::Overdue(Inbox::Opens) {
+        let (mut policy, now) = hub.policy();
+        valve.narrow(policy.note_shed_in_the_driver(refused, now));
+    }
+    match batch {
+        _ if !do_people_wait => valve.open(),
+        Batch::Whole(_) => valve.make_room(BATCH_SIZE),
+        Batch::Overdue(_) => {}
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use hushvault_edge::packet::{CallId, Packer, RETURNED};
@@ -230,7 +257,7 @@ mod tests {
     fn the_system_sorts_each_datagram_into_its_inbox_at_the_worker_of_its_call() {
         let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
         let (ports, phone) = (
-            Ports::bind(loopback, 3).unwrap(),
+            Ports::bind(loopback, 3, None).unwrap(),
             UdpSocket::bind(loopback).unwrap(),
         );
         let sockets = Vec::from_iter(ports.sockets());
@@ -266,7 +293,7 @@ mod tests {
     fn a_reply_that_is_sent_twice_arrives_as_two_datagrams() {
         let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
         let (ports, phone) = (
-            Ports::bind(loopback, 1).unwrap(),
+            Ports::bind(loopback, 1, None).unwrap(),
             UdpSocket::bind(loopback).unwrap(),
         );
         (phone.set_read_timeout(Some(Duration::from_secs(10)))).unwrap();

@@ -12,6 +12,7 @@ pub enum Event {
     // Packets.
     Junk,
     Shed,
+    ShedInTheDriver,
     BadPass,
     ExpiredPass,
     Probe,
@@ -41,7 +42,11 @@ pub struct Counts([u64; Event::COUNT]);
 
 impl Counts {
     pub fn add(&mut self, event: Event) {
-        self.0[event as usize] += 1;
+        self.add_many(event, 1);
+    }
+
+    pub fn add_many(&mut self, event: Event, count: u64) {
+        self.0[event as usize] += count;
     }
 
     pub fn of(&self, event: Event) -> u64 {

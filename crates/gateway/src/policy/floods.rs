@@ -1,8 +1,8 @@
 //! What a gateway puts off while it is flooded or short of CPU.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::Label;
+use hushvault_edge::packet::{LONG_WAIT, Label};
 use hushvault_protocol::wire::{Hint, Reply};
 
 use super::tuning::*;
@@ -12,6 +12,18 @@ impl<W: WayBack> Policy<W> {
     /// Whether people are being refused for lack of this gateway's CPU.
     pub fn is_shedding(&self, now: Instant) -> bool {
         now < self.shedding_until
+    }
+
+    /// The network driver has refused so many calls. Gives the wait that it should tell the next.
+    pub fn note_shed_in_the_driver(&mut self, calls: u64, now: Instant) -> Duration {
+        self.counts.add_many(Event::ShedInTheDriver, calls);
+        self.note_shed(calls, now)
+    }
+
+    pub(super) fn note_shed(&mut self, calls: u64, now: Instant) -> Duration {
+        self.gate.note_shed(calls);
+        self.shedding_until = now + WAIT_PERIOD;
+        self.gate.wait().max(LONG_WAIT)
     }
 
     /// Phones that hear nothing connect. If all were accepted, even to be reset, still more would hear nothing.

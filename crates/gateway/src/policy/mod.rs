@@ -21,7 +21,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, LONG_WAIT, Label, MAX_PIECES, Packet};
+use hushvault_edge::packet::{CallId, Label, MAX_PIECES, Packet};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Freshness, Report, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
@@ -191,10 +191,9 @@ impl<W: WayBack> Policy<W> {
             Checked::Shed(told) => {
                 self.counts.add(Event::Shed);
                 if let Some(id) = told {
-                    self.gate.note_shed();
-                    self.shedding_until = now + WAIT_PERIOD;
+                    let wait = self.note_shed(1, now);
                     self.deliveries.push(Delivery {
-                        wait: self.gate.wait().max(LONG_WAIT),
+                        wait,
                         ..Delivery::new(caller.way, id, Reply::Hint(Hint::Overload))
                     });
                 }

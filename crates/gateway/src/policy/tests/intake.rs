@@ -1,6 +1,6 @@
 //! A gateway's one core behind its sockets, in virtual time.
 
-use hushvault_edge::packet::{RETURNED, layout};
+use hushvault_edge::packet::{LONG_WAIT, RETURNED, layout};
 
 use super::*;
 
