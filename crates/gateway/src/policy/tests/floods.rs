@@ -306,6 +306,16 @@ fn probes_are_answered_late_while_all_boxes_seem_slow_and_not_for_one_slow_site(
     assert_eq!(probe_ms(&mut world), 0);
 }
 
+/// Every gateway would hold its probes, and phones would send three times as many, to sites that are no better.
+#[test]
+fn probes_are_answered_at_once_while_the_boxes_say_that_the_queues_are_theirs() {
+    let mut world = World::new();
+    world.change(0..45, |fake| fake.queue_ms = 30);
+    world.set_room(0..45, Room::Crowded);
+    world.wait(1500);
+    assert_eq!(probe_ms(&mut world), 0);
+}
+
 /// The seats that have had a call since this was last asked.
 fn called(world: &mut World) -> Vec<usize> {
     let seats = (0..45)
