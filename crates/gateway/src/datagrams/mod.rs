@@ -15,7 +15,8 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::Type;
 
 use crate::hub::{Hub, Way};
-use crate::policy::{Batch, Caller, Inbox, Intake, Source};
+use crate::policy::tuning::MOST_ROOM;
+use crate::policy::{Batch, Caller, Inbox, Intake, Lag, Source};
 use crate::xdp::Xdp;
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
@@ -181,7 +182,7 @@ impl Reader {
         let count = count.unwrap_or(0);
         let is_full = count == BATCH_SIZE;
         if inbox == Inbox::Opens {
-            steer_the_driver(hub, worker, batch, is_full && intake.lag.are_most_people());
+            steer_the_driver(hub, worker, &intake.lag, batch, is_full);
         }
         if count == 0 {
             return None;
@@ -228,20 +229,27 @@ impl Reader {
     }
 }
 
-/// After each read of new opens. `do_people_wait` if that has left some, and they are no flood.
-fn steer_the_driver(hub: &Hub, worker: usize, batch: Batch, do_people_wait: bool) {
+/// After each read of new opens.
+fn steer_the_driver(hub: &Hub, worker: usize, lag: &Lag, batch: Batch, is_full: bool) {
     let Some(valve) = hub.ports.xdp.as_ref().map(|it| it.valve(worker)) else {
         return;
     };
-    let refused = valve.take_refused();
-    if refused > 0 || batch == Batch::Overdue(Inbox::Opens) {
+    let (refused, is_overdue) = (valve.take_refused(), matches!(batch, Batch::Overdue(_)));
+    if refused > 0 || is_overdue {
         let (mut policy, now) = hub.policy();
-        valve.narrow(policy.note_shed_in_the_driver(refused, now));
+        let wait = policy.note_shed_in_the_driver(refused, now);
+        // Frames that the system drops later take room too. They must not keep it narrow beside an idle gateway.
+        if is_full || is_overdue {
+            valve.narrow(wait);
+        }
     }
-    match batch {
-        _ if !do_people_wait => valve.open(),
-        Batch::Whole(_) => valve.make_room(BATCH_SIZE),
-        Batch::Overdue(_) => {}
+    if !lag.are_most_people() {
+        valve.open();
+    }
+    match (is_full, is_overdue) {
+        (false, _) => valve.make_room(MOST_ROOM),
+        (true, false) => valve.make_room(BATCH_SIZE),
+        (true, true) => {}
     }
 }
 

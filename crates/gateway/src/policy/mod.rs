@@ -34,7 +34,7 @@ use self::counts::CALL_SECONDS;
 pub use self::counts::{Counts, Event, Snapshot};
 use self::gate::Gate;
 pub use self::intake::{Batch, Inbox, Intake};
-use self::lag::Lag;
+pub use self::lag::Lag;
 use self::routing::Boxes;
 pub use self::routing::Seat;
 use self::suspects::{Standing, Suspects};
@@ -368,8 +368,10 @@ impl<W: WayBack> Policy<W> {
             self.deliveries.extend(first);
         }
         // A call is held only once, so an eavesdropper cannot keep it from the boxes.
-        let is_held =
-            !off("holding") && !is_finish && standing.fresh && self.suspects.may_prove_crowded(&callers, now);
+        let is_held = !off("holding")
+            && !is_finish
+            && standing.fresh
+            && self.suspects.may_prove_crowded(&callers, now);
         self.next_number += 1;
         let (number, tried) = (self.next_number, ArrayVec::new());
         self.labels.insert(number, label);

@@ -92,9 +92,9 @@ impl Valve {
         self.word(Word::Refused).swap(0, Relaxed)
     }
 
-    /// So many datagrams have been served.
-    pub fn make_room(&self, served: usize) {
-        let more = |room: u64| Some((room as i64 + served as i64).min(MOST_ROOM) as u64);
+    /// For so many more datagrams, up to [`MOST_ROOM`].
+    pub fn make_room(&self, datagrams: usize) {
+        let more = |room: u64| Some((room as i64 + datagrams as i64).min(MOST_ROOM as i64) as u64);
         self.word(Word::Room)
             .fetch_update(Relaxed, Relaxed, more)
             .ok();
@@ -109,9 +109,7 @@ impl Valve {
             .store((now + LAG_KEPT).as_nanos() as u64, Relaxed);
     }
 
-    /// It also forgets what it has passed, some of which the system may have dropped.
     pub fn open(&self) {
-        self.word(Word::Room).store(MOST_ROOM as u64, Relaxed);
         self.word(Word::Until).store(0, Relaxed);
     }
 
