@@ -1,4 +1,4 @@
-//! The program, as Linux runs it. That takes root, so `.ci/job` runs these.
+//! The program, as Linux runs it. That takes root, so `.ci/operations` runs these.
 
 use std::net::IpAddr;
 

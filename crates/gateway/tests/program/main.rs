@@ -5,6 +5,8 @@
 
 mod proxy;
 mod rig;
+#[cfg(target_os = "linux")]
+mod xdp;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
