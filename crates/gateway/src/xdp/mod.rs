@@ -94,15 +94,7 @@ impl Valve {
 
     /// For so many more datagrams, up to [`MOST_ROOM`].
     pub fn make_room(&self, datagrams: usize) {
-        let more = |room: u64| {
-            Some(
-                (room as i64 + datagrams as i64).min(if crate::policy::tuning::off("room") {
-                    80
-                } else {
-                    MOST_ROOM as i64
-                }) as u64,
-            )
-        };
+        let more = |room: u64| Some((room as i64 + datagrams as i64).min(MOST_ROOM as i64) as u64);
         self.word(Word::Room)
             .fetch_update(Relaxed, Relaxed, more)
             .ok();
