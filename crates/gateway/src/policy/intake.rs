@@ -91,11 +91,7 @@ impl Intake {
     ) -> Option<Duration> {
         let served = read(self, Batch::Whole(inbox));
         let mut front = served;
-        for _ in 0..if off("intake") {
-            0
-        } else {
-            REFUSED_FOR_EACH_SERVED
-        } {
+        for _ in 0..REFUSED_FOR_EACH_SERVED {
             if !self.is_behind || front.is_none_or(|it| self.lag.of_people(it) <= longest) {
                 break;
             }
@@ -131,7 +127,7 @@ impl Intake {
                 }
                 // Silence would cost more than a refusal: the phone would send dozens of copies, and connect.
                 self.fates.put(call, REFUSED, self.now);
-                Checked::Shed(Some(id).filter(|_| !off("telling") || call % 8 == 0))
+                Checked::Shed(Some(id))
             }
             Batch::Whole(Inbox::Opens) if self.is_behind => {
                 let call = call();

@@ -75,9 +75,6 @@ impl Lag {
 
     /// How much of a wait is put down to people. It errs low, so that no flood has them refused.
     pub fn of_people(&self, waited: Duration) -> Duration {
-        if off("lag") {
-            return waited;
-        }
         waited.mul_f64(((1.0 - self.flood_share) * (1.0 - self.suspect_share)).powi(2))
     }
 

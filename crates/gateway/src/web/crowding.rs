@@ -52,10 +52,6 @@ impl Crowding {
 
     /// Says whether other work must go first, before a new turn.
     pub fn ends_turn(&mut self, now: Instant) -> bool {
-        if crate::policy::tuning::off("crowding") {
-            self.taken = 0;
-            return false;
-        }
         let is_over = self.taken >= LET_IN + RESET * u32::from(self.is_overdue(now));
         if is_over {
             self.taken = 0;
