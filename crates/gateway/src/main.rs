@@ -25,7 +25,7 @@ struct Arguments {
     #[arg(long, value_name = "MS", default_value_t = 0)]
     notice_ms: u64,
     /// In an overload, have this network interface's driver refuse calls; needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN to start
-    // At three times its limit a gateway then serves nearly all that it can, and not a third. It is off here because
+    // At three times its limit a gateway then serves four fifths of its best, and not a fifth. It is off here because
     // it needs the interface's name and privileges. `deploy/install-gateway` gives both. See
     // journal/refusing-in-the-driver.md.
     #[arg(long, value_name = "INTERFACE", env = "HUSHVAULT_XDP")]

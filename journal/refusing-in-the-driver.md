@@ -1,0 +1,71 @@
+# Refusing in the network driver
+
+**Problem.** At three times its limit a gateway served 25 to 74% of its best, against a target of 90%. [A refusal costs two reads and a send](three-inboxes.md#where-a-full-gateways-time-went), and phones that hear too late connect by HTTPS.
+With a try at `c` and a refusal at `r`, `(c - 3r) / (c - r)` is left. So 90% needs `r` under `c / 21`, which is 2 µs, and the cheapest system calls take 2.8.
+
+## The options
+
+| option | result |
+|---|---|
+| Refuse in the gateway, as before. It needs no privilege. | 2,400 and 3,600 served of 62,000. It stays, for gateways that cannot attach, and it is what starts the driver refusing. |
+| Cut refused opens to a header in the socket; `sendmmsg` | Both were built earlier, and gained nothing: see [three inboxes](three-inboxes.md#what-failed) and [refusing once](refusing-once.md#a-second-attempt). |
+| Tell only one refused call in eight | 3,500 of 46,000, and it had not recovered 8 s later. Silent phones send copies, and connect. |
+| Close the port, so that the system replies by ICMP | On paper. The system sends 1,000 of those a second. |
+| **An XDP program that turns an `open` into its refusal** | 16,000 and 17,400 of 64,000. Taken. |
+
+The gateway gives the program room for as many datagrams as it has served, up to 160. The program refuses only for 50 ms after the gateway last asked, so a hung gateway falls silent, and phones go elsewhere.
+
+Stable Rust cannot compile to eBPF, and the crates that load it want a compiler's output. So 400 lines of Rust write the instructions, with the port, the address and the bytes of a refusal taken from the gateway's own types.
+Tests run it in Linux, and compare 140,000 refusals in both families with frames that are built another way.
+
+## Figures
+
+One gateway on one core, one box on seven, and lean phones, on an idle AMD EPYC. `bench/surge/compare` ran them by turns: it is in "Try a gateway with each of its mechanisms for overloads switched off". No run had a violation.
+
+| tries served a second, two runs | 18,000 offered | 24,000 | 63,000 | the generator's lag there, ms |
+|---|---|---|---|---|
+| without the program | 16,900; 16,900 | 15,600; 20,400 | 2,400; 3,600 | 737; 882 |
+| **with it** | 15,300; 17,000 | 18,000; 19,200 | 16,000; 17,400 | 26; 23 |
+| with room for 80 | 15,300; 17,300 | 18,400; 18,600 | 16,500; 16,000 | 22; 18 |
+
+- That is 89 and 91% of its own best, and **78 and 85% of the best of any run. The target is missed,** narrowly.
+- Without the program the generator fell behind, under its own phones' handshakes. Those cells show a collapse, but not its depth.
+- **Loopback distorts both ways.** It charges the program's work to the phones, which is about 0.2 µs a datagram. It also runs the program on all that the gateway sends, which costs that up to 8%. No network card has run it.
+- The gateway itself still read 8,000 overdue datagrams a second, and its thread used only 82 to 86% of the core. We did not trace either.
+
+| honest p99 in ms, at half the limit beside 60,000 junk calls a second | quiet host | disturbed host |
+|---|---|---|
+| without the program | 76 | 71 |
+| with it | 641 | 2,380 |
+
+The program stands open in such a flood, so we suspect stalls of the host: in both worse runs the generator was 12 to 17 ms late, against 3. That is not shown.
+
+**A wrong guess.** The first version stopped refusing whenever a worker's inbox ran empty. Each stall then let the whole overload in for 30 ms, and it served 14,400 of 48,000. It now stays narrow, and only refills the room.
+
+## Each mechanism, switched off
+
+The same method, with a switch for each. Most of these runs had a late generator, or a disturbed host, so only large differences count.
+
+| mechanism | its case | on | off | kept |
+|---|---|---|---|---|
+| the gate | one box of one core at 30,000 a second; served | 4,300; 1,900 | 2,900; 2,000 | yes |
+| handshakes come last | 9,000 a second by HTTPS; served | 2,300; 2,100 | 800; 1,000 | yes |
+| refusing overdue opens | 47,000 a second; served then, and of the backlog 5 s later | 4,800; 20,700 | 10,900; 10,400 | yes: loopback charges the dropped datagrams to the phones, and the driver's program starts from it |
+| pacing connections | the same | 4,800; 20,700 | 4,200; 20,600 | undecided |
+| telling a flood from people | the junk above; p99 | 71 | 636 | yes |
+| holding probes; holding opens | `starved-gateway.toml`; p99 | 193; 180 | 177, 182; 181, 181 | undecided: the gateway had over half of its core to spare, so neither was needed |
+
+We deleted none. The three that are undecided have about 70 lines together, and [a starved gateway](a-starved-gateway.md) has a run in which two of them helped.
+Holding probes did harm in [an overload of the boxes](what-feeds-an-overload.md), where every gateway held them. It now ignores boxes that say that they are short of time.
+
+## The cost of a try
+
+| µs a try, at 10,000 a second; two runs | |
+|---|---|
+| 0.3.0 | 46; 44 |
+| now | 44; 43 |
+| with link-time optimisation | 47; 42 |
+| and jemalloc | 41; 39 |
+
+**The target of 18 is missed, and nothing was changed for it.** The system has three fifths of a profile, so even free code of our own would leave about 25. jemalloc's 8% was not taken, since nothing yet shows that it gives a crowd's memory back.
+What is left to try is to take the datagrams past the system's sockets too (AF_XDP). Loopback cannot measure that.
