@@ -49,3 +49,4 @@ The same test puts a ceiling on the rest of the kernel. The whole had 22,196 lin
 |---|---|
 | 21,000 | The aim. The changes above left 20,912. |
 | 21,400 | Mending known losses added about 460 lines: [tags](one-anchor.md), [moves that outlast a rollback](moves-and-rollbacks.md), tickets that name their opening, and [the digests](comparing-ledgers.md). Little of what they replace could go. Apps of 0.3.0 still send memos and the old steps of a move, and stored logs hold both. |
+| 22,100 | About 190 lines for voting before the disk is read, 160 for moves that wait out the old fleet's rollback, 130 for catching up, and 90 for speed. Each adds a state or a rule beside one that must stay: a box is still whole only by reading, and 0.3.0's boxes and apps still take part. So nothing was deleted to pay for them, which the aim asks for. |

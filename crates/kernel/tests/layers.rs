@@ -32,7 +32,7 @@ fn nothing_else_in_the_kernel_uses_the_conversion() {
 
 /// By the count of `docs/architecture.md`. Raise the ceiling only with a reason in `journal/one-way-upgrades.md`.
 #[test]
-fn the_kernel_has_at_most_21_400_lines_outside_migrate() {
+fn the_kernel_has_at_most_22_100_lines_outside_migrate() {
     let lines_in = |(_, code): &Source| {
         let lines = code.lines().take_while(|it| !it.starts_with("mod tests {"));
         lines
@@ -45,7 +45,7 @@ fn the_kernel_has_at_most_21_400_lines_outside_migrate() {
         .filter(|(path, _)| module(path) != "migrate");
     let lines: usize = running.map(|it| lines_in(&it)).sum();
     assert!(
-        lines <= 21_400,
+        lines <= 22_100,
         "it has {lines}; delete what the new code replaces"
     );
 }
