@@ -68,3 +68,23 @@ Two boxes of 0.3.0 gave their votes to three present boxes, and the fleet took n
 - A present box that misses a reopening is [brought in by a further era](bugs/whole-latecomer-waits.md) only once it has read its disk, since no frame says that it is present. It reads without rests then.
 - A box fetches blocks on its log's own thread, so after a start that waits for any merge which the start has begun again.
 - A mark of doubt is for a whole log. So a box that dies while it fetches, or loads a second ledger meanwhile, reads all of that log before it votes.
+
+## An independent review
+
+It read the change, and ran five real boxes whose checks were slowed to minutes (`scan_ms` in `bench/rehearsal/host.c`). No key or counted guess was lost.
+
+| what it tried | what happened |
+|---|---|
+| A second start under a mark of doubt | **The box voted on hollow segments.** [That is mended.](bugs/doubt-ends-before-the-reading.md) |
+| Four present boxes lacked the same half of every segment, and only the fifth had it. | `fleet restart`, `new-chip` and the proposal of a shrink were refused. With the fifth box down, `new-chip` was still refused, and a rotation dropped no epoch. Once it was back, all 600 keys and counts were right at every box. |
+| The same with three present boxes and two of 0.3.0, by both releases' tools | The same. |
+| A shrink that was signed beforehand, under a leader of 0.3.0 | It waited for 25 s, until the check was let go on. |
+| An account was locked while its segment was unread, and another whose record was in a block. | Both records left that box's blocks and segments within seconds. |
+| Load, with spaced restarts of every box, damage, two power cuts, an emptied disk that was killed twice in its rebuild, and an old disk | No violation in 158,588 calls. With four disks harmed and the checks slowed, the second reopening took 86 s. |
+
+By reading alone:
+
+- A segment that was replaced just before a restart is not purged, and stays until its successors are read. That is at worst a minute and one reading of the disk without rests, which passes ten minutes at about a billion accounts.
+- If a gap is filled while another file for it is still being fetched, the mark of doubt goes. A kill just then leaves a hollow segment with no mark. The box then votes as one with a rotten page does, and is no copy.
+
+It did not try TPMs, hostile hosts, more than five boxes with slow checks, or a full disk.

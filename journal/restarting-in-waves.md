@@ -16,3 +16,8 @@ So 11 of 45 can be away, and 22 can be reading: 22, 22 and 1 make three readings
 - The lock is released between waves, so that a long run keeps no order waiting.
 - While an order on the seats is under way, a wave has one box.
 - The patience begins again whenever some box has less left to read or fetch. A host that lies can keep the command waiting, but never make it run.
+
+## An independent review
+
+It found nothing to mend. It added the first option's loss as a test on real processes, `no_disk_is_emptied_on_the_strength_of_boxes_that_have_not_read_theirs`, which fails if boxes that only serve count as whole.
+With three present boxes beside two of 0.3.0, neither release's `fleet restart` ran its command. It did not run waves on 45 boxes, or through an upgrade.
