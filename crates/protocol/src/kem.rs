@@ -112,3 +112,90 @@ impl Info {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use hpke::aead::AesGcm256;
+    use hpke::kdf::HkdfSha256;
+    use hpke::kem::XWing;
+    use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+
+    use super::*;
+    use crate::arithmetic::{Library, only};
+
+    const SEED: Bytes = [3; 32];
+
+    fn ours(info: &[u8], letter: &[u8]) -> Option<(Vec<u8>, Bytes)> {
+        let (capsule, sealed) = letter.split_first_chunk()?;
+        let key = PrivateKey::expand(&SEED);
+        let shared = only(key.decapsulate_all(&Library, [capsule].into_iter()))?;
+        let (plain, exported) = Info::new(info).open(&shared, sealed, b"label")?;
+        Some((plain.to_vec(), *exported))
+    }
+
+    fn theirs(info: &[u8], letter: &[u8]) -> Option<(Vec<u8>, Bytes)> {
+        let (capsule, sealed) = letter.split_at_checked(CIPHERTEXT)?;
+        let key = Deserializable::from_bytes(&SEED).unwrap();
+        let (capsule, mut exported) = (Deserializable::from_bytes(capsule).ok()?, [0; 32]);
+        let mut context = hpke::setup_receiver::<AesGcm256, HkdfSha256, XWing>(
+            &OpModeR::Base,
+            &key,
+            &capsule,
+            info,
+        )
+        .ok()?;
+        context.export(b"label", &mut exported).unwrap();
+        Some((context.open(sealed, &[]).ok()?, exported))
+    }
+
+    #[test]
+    fn it_opens_and_refuses_what_the_hpke_crate_does() {
+        let public = Deserializable::from_bytes(&PrivateKey::expand(&SEED).public_key()).unwrap();
+        for len in [0, 1, 15, 16, 17, 64, 300] {
+            let (info, text) = (vec![1; len], vec![2; len]);
+            let (capsule, mut context) =
+                hpke::setup_sender_with_rng::<AesGcm256, HkdfSha256, XWing>(
+                    &OpModeS::Base,
+                    &public,
+                    &info,
+                    &mut rand::rng(),
+                )
+                .unwrap();
+            let letter = [&capsule.to_bytes()[..], &context.seal(&text, &[]).unwrap()].concat();
+            let opened = ours(&info, &letter);
+            assert!(opened.is_some() && opened == theirs(&info, &letter));
+            let second = [&letter[..CIPHERTEXT], &context.seal(&text, &[]).unwrap()].concat();
+            assert_eq!(
+                (ours(b"other", &letter), ours(&info, &second)),
+                (None, None)
+            );
+            for at in (0..letter.len()).filter(|at| at % 50 == 0 || *at >= CIPHERTEXT - 32) {
+                let mut flipped = letter.clone();
+                flipped[at] ^= 128;
+                for spoiled in [&flipped, &letter[..at]] {
+                    assert_eq!((ours(&info, spoiled), theirs(&info, spoiled)), (None, None));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_capsule_of_junk_gives_that_crates_secret_unless_its_point_is_on_the_twist() {
+        let (key, theirs) = (PrivateKey::expand(&SEED), Deserializable::from_bytes(&SEED));
+        let theirs = theirs.unwrap();
+        // Of small order, near p and 2²⁵⁶, or anything.
+        let small = EIGHT_TORSION.map(|it| it.to_montgomery().0);
+        let large = (0xe0..=0xff).map(|low| std::array::from_fn(|at| [low, 0xff][at.min(1)]));
+        let any = (0..40).map(|_| rand::random());
+        for point in small.into_iter().chain(large).chain(any) {
+            let mut capsule: [u8; CIPHERTEXT] = rand::random();
+            *capsule.last_chunk_mut().unwrap() = point;
+            let found = only(key.decapsulate_all(&Library, [&capsule].into_iter()));
+            let capsule = Deserializable::from_bytes(&capsule).unwrap();
+            let expected: Bytes = XWing::decap(&theirs, None, &capsule).unwrap().0.into();
+            let is_on_curve = MontgomeryPoint(point).to_edwards(0).is_some();
+            assert_eq!(found.as_deref(), is_on_curve.then_some(&expected));
+        }
+    }
+}

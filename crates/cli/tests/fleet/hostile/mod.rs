@@ -10,6 +10,7 @@ mod epochs;
 mod export;
 mod floods;
 mod forks;
+mod guessers;
 mod issuers;
 mod liars;
 mod names;
