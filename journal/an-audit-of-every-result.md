@@ -37,5 +37,24 @@ The audit cost about 5 µs a try there, and the vectors saved 130. The library h
 ## What it does not show
 
 - A fault after the audit, or in the scalars before it, is as unseen as with the library.
-- A fault harms some values and spares others, and the fallback is visible. So someone who can make a processor fail at a chosen instruction learns a bit of a value, once for each start of a box.
-  Like [its power draw](the-identity-point.md), only hardware can hide that.
+- A fault harms some values and spares others, and the fallback is visible. So someone who can make a processor fail at a chosen instruction [can test passwords](bugs/a-glitch-makes-the-fallback-a-verdict.md).
+  We first took that for one bit for each start of a box. But a fault that spares a value tells him so too, and costs no start.
+
+## An independent review
+
+It also covered [the later changes to a try](a-try-after-the-audit.md), and the `Sealer`'s move to `aws-lc`. It found no wrong result, and no input that raises the alarm on sound hardware. It found [that a glitch gives more than a bit](bugs/a-glitch-makes-the-fallback-a-verdict.md).
+
+| tried | result |
+|---|---|
+| Bursts of 1 to 33 calls at a real box, with `Z` or the anchor's point the identity, beside bad points | Every answer and count was right, and the box kept to its vectors. It is now a test, which has never been seen to fail. |
+| Single steps through `open_all` and `finish_all`, with LTO: right and wrong, `x = 0`, and an anchor's point of zero | Each ran the same instructions in the same order: 331,376 for one call with IFMA. So did batches of 2, 3 and 5, of 1 and 3 with AVX2, and of 1 with the library. A planted branch showed. Addresses of data, and the C library, were not traced. |
+| The planted faults, with the same seeds; the bug `error-on-identity`; the simulator's timing tests | None of 2,408 passed; it was caught; they passed. |
+| `timing 0 40 zero`, with anchors, in a debug build | Right against wrong gave \|t\| ≤ 2.1. The call's stage missed every planted leak too, so this says little. |
+| `constant_time`, on busy cores | Right against wrong gave \|t\| ≤ 2.0. IFMA passed. **AVX2 failed twice:** 40,000 samples missed the planted leak, and with 100,000 one fixed `Y` was 2.0 ± 0.3 ns faster than fresh ones. Twelve repeats of that case gave \|t\| ≤ 3.0, three of them as precise. It is unexplained. |
+| The key schedule, read against RFC 9180, and run beside the `hpke` crate on cut, flipped and junk input | The same, but that a point on the twist is refused, as before. It is shorter than the adapter that it replaced, so it stays. |
+| 0.3.0's apps and boxes beside these, forwards and back; stored fleets, with `aws-lc` told to use no AES instructions too | All opened. Every caller of `Sealer::open` gives it a copy, so none needs a buffer that has failed. `aws-lc` wipes a key that is dropped, but not each nonce's keys from the stack. |
+
+**The stack.** `.ci/wiping` now adds up the frames in the released box's machine code. `Z` and `V` take 58 kB of the 98 that are wiped with IFMA, and 31 of 49 with AVX2.
+In a test's build, wiping exactly its bound passed the test of the stack, and about 6 kB less failed.
+
+**Not tried:** quiet cores, a real box on AVX2, an Intel processor, the fuzzer, `.ci/bounds`, and real glitches.

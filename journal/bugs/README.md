@@ -124,6 +124,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box that has restarted into a closed vault keeps its journal](closed-vault-keeps-its-journal.md) \*
 - [A quiet box kept a swept block until its next flush](swept-block-waits-for-a-flush.md)
 - [A right guess could make a box multiply the identity](right-guess-multiplies-the-identity.md)
+- [A glitch can make the audit's fallback a verdict](a-glitch-makes-the-fallback-a-verdict.md) \*
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
 - [Empty batches used up the live check's turn](empty-batches-escape-the-sample.md)
 - [A repair heard `changed`, and the record kept its wrong pepper](repair-counts-before-a-reset.md)
