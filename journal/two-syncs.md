@@ -86,3 +86,13 @@ So catching up and the swap are now two thirds of it. Such a disk is twenty time
 It caught each of six mistakes that were planted by hand: an intent that claims writes, a start that writes the believed copy first, a start that writes nothing, a change that leaves the intent stale, a rise that writes one final copy, and one that trusts an intent which an advance has overwritten.
 
 `verification/released/marks.py` goes back and forth between 0.3.0's own programs and today's, on stand-ins and on software TPMs. The simulator's chip keeps an intent, and believes it after some of its damage. The planted bug is `marks-rise-with-their-intent`.
+
+## An independent review
+
+Five real boxes on stand-ins were all killed at once, 94 times, under enrollments and wrong guesses, with syncs slowed to between 5 and 40 ms. A power cut followed each kill: at once, with one flipped bit of the marks, after a failed sync of the chip, or in the middle of the next start. In half of the rounds each start was of 0.3.0 or of this release, by chance. Over a third of the kills left an intent ahead of the final copies. No mark fell, an ordinary order always opened the vault, and all 3,005 keys and every counted guess were kept.
+
+Two things broke, and are mended: [an intent could outbid a TPM's last write](bugs/an-intent-outbids-a-last-write.md), and [a start waited for room in silence](bugs/a-start-waits-for-room-in-silence.md).
+
+The soak's bounds for the three tables match the code's. The feeds and the tallies share one, so either could outgrow its own unseen.
+
+Not tried: a drive that really fails a sync, so the dropping of the cache rests on reading; power cuts under load on TPMs; and more than five boxes.

@@ -86,6 +86,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Damage to a chip's file set its counters back](chip-falls-back.md)
 - [A start could put the only durable copy of a chip's marks or keys at risk](chip-trusts-the-cache.md)
 - [Marks that were written early could close the vault for good](early-marks-close-the-vault.md)
+- [An intent could outbid a TPM's last write](an-intent-outbids-a-last-write.md)
 - [A retired issuer's key still deleted accounts](retired-issuer-outlives-its-order.md)
 - [A reopening discarded what surviving boxes had reported](reopening-ignores-survivors.md)
 - [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
@@ -307,6 +308,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A step of the slow pass could keep a full disk from being tidied](slow-pass-blocks-the-tidying.md)
 - [A second start voted on half-fetched segments](doubt-ends-before-the-reading.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
+- [A start waited for room in silence](a-start-waits-for-room-in-silence.md)
 - [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
 - [A box with a hung disk kept a damaged majority from serving](hung-box-claims-to-be-whole.md)
 - [After a rollback, one lost page kept a fifth of all accounts waiting](lost-page-blocks-a-relocking.md)
@@ -428,6 +430,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)
 - [Refusals took all of a gateway's time](refusals-took-all-of-a-gateway.md)
 - [A full box's long rounds kept it full](long-rounds-feed-an-overload.md)
+- [Slow commits hid a network that drops answers](slow-commits-hid-dropped-answers.md)
 - [A late gateway refuses without regard to passes](a-late-gateway-refuses-blindly.md)
 - [Gateways collapsed in a storm](gateways-collapsed-in-a-storm.md)
 - [Busy sites traded their calls](busy-sites-traded-their-calls.md)

@@ -118,6 +118,8 @@ pub(crate) fn until_room(mut write_and_sync: impl FnMut() -> io::Result<()>) -> 
         && (is_full(error) || is_shortage(error))
     {
         if is_full(error) && !std::mem::replace(&mut was_full, true) {
+            // At a start there is no status yet to show it.
+            tracing::warn!(%error, "the chip's volume is full: waiting for room");
             WAITS_FOR_ROOM.fetch_add(1, Relaxed);
         }
         std::thread::sleep(Duration::from_millis(200));

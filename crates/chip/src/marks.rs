@@ -53,6 +53,11 @@ impl MarksCopy {
         matches!(self.count.checked_sub(count), Some(0 | 1))
     }
 
+    /// Otherwise it is an intent, whose entries the journal may lack, or stands for none.
+    pub(crate) fn is_final(&self) -> bool {
+        self.writes > 0
+    }
+
     /// Like a hardware counter, the chip itself sees to it that nothing goes down.
     pub(crate) fn raised(self, to: Marks) -> Self {
         let marks = Marks {

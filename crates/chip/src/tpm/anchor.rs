@@ -124,6 +124,10 @@ impl Anchor {
         let mut file = open_marks(&bus.path, &root, count)?;
         match last {
             Some(last) => file.update(|copy| {
+                // The last write covers all that was acknowledged.
+                if !copy.is_final() {
+                    copy.marks = last.marks;
+                }
                 *copy = copy.raised(last.marks);
                 (copy.count, copy.lost) = (last.count, false);
             })?,

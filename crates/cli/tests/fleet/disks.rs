@@ -10,7 +10,7 @@ use hushvault_kernel::Sizes;
 use hushvault_kernel::Stall;
 use hushvault_kernel::segments::Name;
 #[cfg(target_os = "linux")]
-use hushvault_lab::local::Slowness;
+use hushvault_lab::local::{DiskCall, DiskFault, Slowness};
 use hushvault_lab::local::{Image, LocalBox};
 use serde_json::json;
 
@@ -254,6 +254,28 @@ async fn a_box_that_has_no_room_for_a_new_key_waits_and_does_not_halt() {
     victim.host().unwrap().set_disk_full(false).unwrap();
     rig.all_seated().await;
     people.recover(0..10, 10, Some(4));
+}
+
+/// Its admin port is not yet open. See `journal/bugs/a-start-waits-for-room-in-silence.md`.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_start_whose_chip_has_no_room_says_so_and_goes_on_once_there_is() {
+    let rig = Rig::on_bad_hosts().await;
+    let victim = &rig.boxes()[4];
+    victim.kill();
+    let full = DiskFault {
+        call: DiskCall::Write,
+        error: rustix::io::Errno::NOSPC,
+        lasts: true,
+    };
+    victim.host().unwrap().set_disk_fault(Some(full)).unwrap();
+    victim.restart().unwrap();
+    let says_so = async || victim.log().contains("the chip's volume is full");
+    eventually("the box says why it waits", says_so).await;
+
+    victim.host().unwrap().set_disk_fault(None).unwrap();
+    rig.all_seated().await;
 }
 
 #[cfg(target_os = "linux")]

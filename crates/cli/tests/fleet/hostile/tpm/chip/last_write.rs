@@ -68,7 +68,9 @@ fn an_intent_reaches_no_keeper_and_is_believed_only_if_both_final_copies_are_spo
             blocks.iter().for_each(|it| file[it * 4096 + 40] ^= 1);
             file
         };
-        assert_eq!(bench.finds_with(&spoiled(&left, &[0, 1])), (12, recall));
+        // See `journal/bugs/an-intent-outbids-a-last-write.md`.
+        let index = if has_last_write { 10 } else { 12 };
+        assert_eq!(bench.finds_with(&spoiled(&left, &[0, 1])), (index, recall));
         for blocks in [&[0][..], &[1], &[0, 2], &[1, 2], &[]] {
             assert_eq!(bench.finds_with(&spoiled(&left, blocks)), (10, recall));
         }
