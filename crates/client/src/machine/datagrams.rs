@@ -13,8 +13,8 @@ use hushvault_protocol::pace::QuickSites;
 use super::courier::{Call, Heard};
 use super::lookout::Lookout;
 use super::timing::{
-    COPY_SPACING, EARLIEST_HEDGE, HEAD_START, LATE_PROBE, LOSSY, UNMEASURED, doubled, hedge_delay,
-    patience, stall,
+    COPY_SPACING, EARLIEST_HEDGE, HEAD_START, LATE_PROBE, LOSSY, UNMEASURED, WORK_BELIEVED,
+    doubled, hedge_delay, patience, stall,
 };
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
@@ -37,6 +37,8 @@ pub struct Datagrams {
     path: Path,
     /// Answers are longer than acknowledgements, and a network may drop only them.
     answers_pass: Option<bool>,
+    /// A phone that leaves each gateway before its commit ends sees no answer lost. So it doubts them from then on.
+    doubt_at: Option<Duration>,
     /// When the oldest datagram left that no reply and no hedge has followed.
     unanswered_since: Option<Duration>,
     /// The visits that have ended in a stall since any gateway was heard.
@@ -103,6 +105,7 @@ impl Datagrams {
             sockets,
             path: Path::Unknown,
             answers_pass: None,
+            doubt_at: None,
             unanswered_since: None,
             unheard: 0,
             has_hedged: false,
@@ -147,6 +150,7 @@ impl Datagrams {
         self.slowest_probe = self.lookout.take().and_then(|it| it.slowest);
         self.tour.begin_call(call.distances.other_site);
         self.unanswered_since = None;
+        self.doubt_at = None;
         self.has_hedged = false;
         self.followed_a_probe = false;
         self.was_ignored = false;
@@ -188,6 +192,7 @@ impl Datagrams {
             Some(self.send_at(call)),
             self.copy_at(),
             probe_at,
+            self.doubt_at,
             Some(self.leave_at(call)),
         ])
     }
@@ -202,7 +207,10 @@ impl Datagrams {
             return;
         }
         if self.visit.sends > 0 && turn.now >= self.leave_at(call) {
-            self.stall(turn);
+            self.stall(call, turn);
+        }
+        if self.doubt_at.take_if(|at| turn.now >= *at).is_some() {
+            self.answers_pass = Some(false);
         }
         if turn.now >= self.send_at(call) {
             self.visit.copies_left = if self.visit.sends == 0 && !call.has_returned() {
@@ -277,7 +285,7 @@ impl Datagrams {
             Heard::Ready if (is_current && self.visit.probing) || (!is_current && is_silent) => {
                 // Gateways that answer probes and ignore calls must not pass a call around for free.
                 if !is_current && std::mem::replace(&mut self.followed_a_probe, true) {
-                    self.stall(turn);
+                    self.stall(call, turn);
                 }
                 self.tour.go_to(gateway);
                 self.unanswered_since = None;
@@ -327,10 +335,13 @@ impl Datagrams {
         (call.wait_in_silence()).filter(|_| self.visit.sends > 0 && !self.visit.call_arrived)
     }
 
-    fn stall(&mut self, turn: &mut Turn) {
+    fn stall(&mut self, call: &Call, turn: &mut Turn) {
         self.unheard += 1;
-        if self.is_still_at_work(turn.now) || (self.is_resting() && self.unheard < UNHEARD_TO_DOUBT)
-        {
+        let is_at_work = self.answers_pass == Some(true) && self.is_still_at_work(turn.now);
+        if is_at_work {
+            self.doubt_at = Some(call.sent_at + WORK_BELIEVED);
+        }
+        if is_at_work || (self.is_resting() && self.unheard < UNHEARD_TO_DOUBT) {
             // It is the fleet that is in trouble, and handshakes would only add to that.
         } else if !self.visit.call_arrived {
             self.path = Path::LosesCalls;
@@ -348,6 +359,7 @@ impl Datagrams {
         let left = self.tour.current();
         // A stalled gateway may still answer. One that has refused would only repeat itself, once for each copy.
         if setback != Setback::Stalled {
+            self.doubt_at = None;
             for socket in self.sockets.extract_if(.., |socket| socket.gateway == left) {
                 turn.emit(Effect::CloseSocket(socket.gateway));
             }

@@ -21,6 +21,8 @@ pub const LONGEST_ROUND_TRIP: Duration = ms(2000);
 pub const COPY_SPACING: Duration = ms(25);
 /// A box may take a call just before it finds that it has no majority. This probe finds out in time to tell the app.
 pub const LATE_PROBE: Duration = ms(1700);
+/// For so long, acknowledgements keep a call from HTTPS. A box gives up on a hung disk sooner, and half a deadline is left.
+pub const WORK_BELIEVED: Duration = ms(4500);
 /// Busy machines stall for tens of milliseconds. However near they are, that is no reason for a hedge, a second
 /// connection or a handshake.
 pub const EARLIEST_HEDGE: Duration = ms(100);

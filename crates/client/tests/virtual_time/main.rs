@@ -18,8 +18,8 @@ mod repeats;
 mod requests;
 mod rivals;
 mod stories;
-#[cfg(feature = "driver")]
 mod trouble;
+#[cfg(feature = "driver")]
 mod typing;
 mod vault;
 mod waits;

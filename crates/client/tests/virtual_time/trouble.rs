@@ -3,7 +3,7 @@
 use hushvault_protocol::wire::Hint;
 
 use crate::vault::PASSWORD;
-use crate::world::{Mood, NONE, World, at_home, is_finish, ms};
+use crate::world::{GOOD, Mood, NONE, Udp, World, at_home, is_finish, ms};
 
 #[test]
 fn a_fleet_that_says_it_is_at_work_is_sent_no_handshake() {
@@ -76,4 +76,26 @@ fn a_phone_that_types_follows_no_gateway_that_is_slower_than_its_late_one() {
     // A slow gateway loses some probes, and is then rightly left.
     let stayed = (0..100).filter(stays).count();
     assert!(stayed > 60, "{stayed}");
+}
+
+/// Each gateway is left before it has an answer to lose. See `journal/bugs/slow-commits-hid-dropped-answers.md`.
+#[test]
+fn slow_commits_do_not_keep_a_phone_from_https_on_a_network_that_drops_answers() {
+    for (link, commit_ms) in [(NONE, 1000), (NONE, 2500), (GOOD, 1000), (GOOD, 1500)] {
+        for drops_from_the_start in [true, false] {
+            let mut world = World::new(1, link.clone(), at_home());
+            world.conduct = Box::new(move |vault, call| {
+                let (took, reply) = vault.serve(call);
+                vec![(if is_finish(call) { ms(commit_ms) } else { took }, reply)]
+            });
+            if drops_from_the_start {
+                world.link.udp = Udp::SmallRepliesOnly;
+            }
+            world.prepare(ms(3000));
+            world.link.udp = Udp::SmallRepliesOnly;
+            let most = ms(if drops_from_the_start { 3000 } else { 5000 });
+            let waited = world.wait_for_key();
+            assert!(waited < most, "{commit_ms} ms a commit: {waited:?}");
+        }
+    }
 }
