@@ -285,6 +285,8 @@ mod tests {
         for (workers, sizes) in [(1, [128, 72]), (2, [100, 50]), (8, [32, 32])] {
             let link = link();
             let (admission, priority) = (&link.calls.admission, Priority::of(Rank::Opening));
+            // Only rounds that have been quick let a batch be long at all.
+            (0..100).for_each(|_| admission.note_round(128, Duration::ZERO));
             (0..200).for_each(|_| admission.enter(Delivery::new(&link, 0, &[], priority), None));
             for size in sizes {
                 assert_eq!(admission.next_batch(workers).await.len(), size);
