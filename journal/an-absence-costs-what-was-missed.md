@@ -46,3 +46,16 @@ Five processes, 80 ms apart, on four cores of a machine with four times as much 
 | 230 MB; 3,000; 100 s | syncs of 20 ms, reads at 25 MB/s | 34 s for release, and 26 in a debug build | under 10 s, in a debug build |
 
 [The stall](bugs/slow-lender-stalls-a-rebuild.md) has its causes. An empty disk of 1 GB took 5 to 6 s of CPU, and now takes 4.3. With half of one core free its roofline is therefore about 9 s, where links and the pace would allow 2. What lending costs people was not measured.
+
+## An independent review
+
+It found no wrong answer, hidden hole or lost row, and changed no code.
+
+- **The rescue, against a model.** 400 random histories had splits, cuts out of turn, purges, lost pages, missing blocks and restarts. Every read was true or refused, and all were right once the pages came back. A rescue that steps over a missing block fails that test, `whatever_blocks_are_left_a_rescue_makes_no_read_wrong_and_hides_no_hole`.
+- **Rescues that differ.** A rescue changes a box's holes, so boxes with other blocks stop agreeing on them. They take each other's segments and agree again: in 16 simulated fleets, through three rotations, restarts and an emptied disk.
+- **Real processes.** A box came back from a minute away through two power cuts on a slow disk, while one lender's disk had filled and another's was damaged. No answer was wrong in two runs, whose waits say nothing, since the generator lagged. Release 0.3.0 lent and borrowed blocks and segments, with a kill in mid-fetch.
+- **The simulator** passed 120 hostile seeds, 60 on TPMs and 3 under load. It catches a flush that does not sync, and a group of fetched files that is not synced.
+
+**Left as it is.** Any reply from a lender, even one that was not asked for, renews the patience for all its requests. So a hostile host can hold up a fetch, as it already could by saying that it is busy. A test fleet's first sweep begins after 35 s and drops the kept blocks, so a trial of them must begin later.
+
+**Not tried:** a rescue on real processes, a real disk, a chain of gigabytes, and a lender's start with that many files.

@@ -10,4 +10,4 @@
 
 **What is left.** A block beneath that page which is itself spoiled, or is of an abandoned history, still stays and keeps its key.
 
-**Tests.** `an_epoch_is_erased_though_a_lately_written_page_is_on_no_box`, and `a_rescue_keeps_every_row_that_blocks_had_and_claims_no_entry_of_one_that_does_not_open`.
+**Tests.** `an_epoch_is_erased_though_a_lately_written_page_is_on_no_box`, `boxes_whose_rescues_differ_agree_on_their_holes_again`, and `a_rescue_keeps_every_row_that_blocks_had_and_claims_no_entry_of_one_that_does_not_open`.

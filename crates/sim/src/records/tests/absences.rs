@@ -2,6 +2,7 @@
 
 use hushvault_kernel::amendment::Provision;
 
+use super::wholeness::offer;
 use super::*;
 
 const AWAY: usize = 4;
@@ -108,4 +109,92 @@ fn a_box_goes_on_from_the_blocks_that_were_kept_for_it_unless_a_rotation_or_room
         let got = is_reloaded_after(seed, meanwhile);
         assert_eq!(got, Ok(are_gone), "seed {seed}, {meanwhile:?}");
     });
+}
+
+/// Returns whether the old key has been erased, and every box is whole again.
+fn rotate(world: &mut World) -> Checked<bool> {
+    let before = says(world, 0).in_force.epochs.current.number();
+    assert!(offer(world, Provision::Rotate));
+    let is_erased = |world: &World| says(world, 0).in_force.epochs.gone > before;
+    Ok(world.run_until(seconds(240), is_erased)? && world.run_until(seconds(120), are_whole)?)
+}
+
+fn are_whole(world: &World) -> bool {
+    world.statuses().iter().all(|it| it.whole)
+}
+
+/// Each box lacks other blocks beneath the lost page, and all lack the last. So each rescue leaves other holes.
+fn rescue_unevenly(seed: u64, is_old: bool) -> Checked {
+    let mut world = crate::ailments::tests::calm_with(seed, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    let accounts = world.enroll_and_age()?;
+    assert!(rotate(&mut world)?);
+    (200..500).try_for_each(|it| world.call_each(vec![(it, Op::Enroll, 0)], true))?;
+    for _ in 0..3 {
+        let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Wrong), 0));
+        world.call_each(tries.collect(), true)?;
+    }
+    world.run_for(seconds(15))?;
+
+    let files = |world: &World| {
+        let image = world.machines[0].hardware.image();
+        Vec::from_iter(image.keys().filter_map(|it| Name::parse(it)))
+    };
+    let beneath = |files: &[Name], segment: &Name| {
+        let blocks = (files.iter()).filter(|it| (it.partition, it.log) == (None, segment.log));
+        let blocks = blocks.filter(|it| it.after < segment.cut && segment.after < it.cut);
+        std::collections::BTreeSet::from_iter(blocks.copied())
+    };
+    let all = files(&world);
+    let segments = (all.iter()).filter(|it| it.partition.is_some() && it.is_old() == is_old);
+    let lost = *segments.max_by_key(|it| beneath(&all, it).len()).unwrap();
+    for index in 0..3 {
+        world.process(index).holes.are_excused = true;
+        world.edit_disk(index, |image| {
+            image.get_mut(&lost.to_string()).unwrap()[PAGE] ^= 1
+        });
+    }
+    let call_each = |world: &mut World, accounts: Range<usize>, op| {
+        (accounts.into_iter())
+            .try_for_each(|it| world.call_alone(it, op, Manner::default()).map(drop))
+    };
+    call_each(&mut world, 200..300, Op::Status)?;
+    call_each(&mut world, 600..900, Op::Enroll)?;
+    world.run_for(seconds(30))?;
+    let blocks = beneath(&files(&world), &lost);
+    for index in 0..3 {
+        let gone = blocks.iter().skip(index).step_by(5).chain(blocks.last());
+        let gone = Vec::from_iter(gone.map(Name::to_string));
+        world.edit_disk(index, |image| image.retain(|it, _| !gone.contains(it)));
+    }
+
+    assert!(world.run_until(seconds(120), are_whole)? && rotate(&mut world)?);
+    let is_rescued = |it: &&Name| {
+        (it.log, it.partition) == (lost.log, lost.partition)
+            && (lost.after < it.cut && it.cut < lost.cut)
+    };
+    assert!(files(&world).iter().filter(is_rescued).count() > 1);
+    for index in 0..3 {
+        world.kill(index);
+        world.start(index)?;
+        world.process(index).holes.are_excused = true;
+        world.run_for(seconds(5))?;
+        assert!(world.run_until(seconds(120), are_whole)?);
+    }
+    world.run_for(seconds(5))?;
+    assert!(rotate(&mut world)?);
+    call_each(&mut world, 200..300, Op::Try(Guess::Right))?;
+    world.check_history()
+}
+
+/// See `journal/bugs/lost-page-keeps-every-key.md`.
+#[test]
+#[ignore = "slow"]
+fn boxes_whose_rescues_differ_agree_on_their_holes_again() {
+    [(2, false), (5, true)]
+        .into_par_iter()
+        .for_each(|(seed, is_old)| {
+            assert_eq!(rescue_unevenly(seed, is_old), Ok(()));
+        });
 }

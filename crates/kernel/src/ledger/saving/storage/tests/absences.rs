@@ -104,6 +104,120 @@ fn a_rescue_keeps_every_row_that_blocks_had_and_claims_no_entry_of_one_that_does
     }
 }
 
+impl Copy {
+    /// With terms, cuts out of turn, purges, and flushes that leave shorter versions of blocks.
+    fn serve_unevenly(&mut self, dice: &mut SmallRng, rounds: usize) {
+        for _ in 0..rounds {
+            for _ in 0..dice.random_range(1..20) {
+                self.term += u64::from(dice.random_bool(0.1));
+                self.apply(dice.random_range(0..6), dice.random_bool(0.1));
+                match dice.random_range(0..40) {
+                    0 => self.ledger.cut(Cut::EVERYTHING),
+                    1..8 => self.flush(),
+                    _ => {}
+                }
+            }
+            match dice.random_bool(0.3) {
+                true => self.purge(),
+                false => self.work(),
+            }
+        }
+    }
+
+    /// As a host does, it reads the segments and then takes the spare ones that fill a gap.
+    fn restart_and_repair(&mut self) {
+        self.flush();
+        self.restart();
+        self.check();
+        for _ in 0..2 {
+            (self.files().unchecked().into_iter()).for_each(|it| self.scrub(it));
+            for gap in self.files().gaps() {
+                for name in self.names() {
+                    if self.files().would_fill(gap, &name) {
+                        self.scrub(name);
+                    }
+                }
+            }
+        }
+        // A start may have taken rows from a segment back into memory, where `check` does not look first.
+        self.ledger.cut(Cut::EVERYTHING);
+        self.work();
+    }
+
+    /// Returns how many segments it has written.
+    fn rescue(&mut self) -> usize {
+        let mut count = 0;
+        for gap in self.files().gaps() {
+            while let Some(rescue) = Rescue::plan(&self.ledger, gap)
+                && let Some(segment) = rescue.run(&mut self.worker.disk, &self.keys).unwrap()
+            {
+                self.ledger.adopt(segment);
+                self.check();
+                count += 1;
+                assert!(count < 1000, "it never ends");
+            }
+        }
+        count
+    }
+}
+
+/// `check` compares every row that can be read with the model.
+#[test]
+fn whatever_blocks_are_left_a_rescue_makes_no_read_wrong_and_hides_no_hole() {
+    let (mut rescues, mut healed) = (0, 0);
+    for seed in 0..12 {
+        let dice = &mut SmallRng::seed_from_u64(seed);
+        let mut copy = Copy::of_scale(seed, [4, 16, 64][seed as usize % 3]);
+        copy.wanted_after = [0, u64::MAX][dice.random_range(0..2)];
+        let rounds = dice.random_range(10..60);
+        copy.serve_unevenly(dice, rounds);
+        let (all, mut sound) = (copy.files().segments(Partition::ALL), BTreeMap::new());
+        for lost in all.iter().filter(|_| dice.random_bool(0.4)) {
+            let file = copy.worker.disk.file(lost.file());
+            sound.entry(lost.name()).or_insert(file.clone());
+            file[PAGE] = !sound[&lost.name()][PAGE];
+            copy.scrub(lost.name());
+        }
+        (copy.files().unchecked().into_iter()).for_each(|it| copy.scrub(it));
+        copy.wanted_after = u64::MAX;
+        copy.serve_unevenly(dice, 40);
+        let kept = Vec::from_iter(copy.ledger.chain.loose.keys().map(Name::to_string));
+        for file in kept
+            .iter()
+            .filter(|_| seed % 4 > 1 && dice.random_bool(0.1))
+        {
+            copy.worker.disk.0.remove(file);
+        }
+        if dice.random_bool(0.5) {
+            copy.restart_and_repair();
+        }
+
+        let (refused, gaps) = (copy.check(), copy.files().gaps().len());
+        (copy.ledger).switch_to(super::purging::next_epoch(&copy.keys));
+        rescues += copy.rescue();
+        healed += gaps - copy.files().gaps().len();
+        for _ in 0..3 {
+            let left = copy.check();
+            let was_refused = |it: &(_, _)| refused.iter().any(|(old, _)| *old == it.0);
+            assert!(left.iter().all(was_refused), "seed {seed}");
+            assert!(left.is_empty() || !copy.files().gaps().is_empty());
+            copy.serve_unevenly(dice, 10);
+            copy.restart_and_repair();
+        }
+
+        // The pages come back after all.
+        for (name, bytes) in sound {
+            *copy.worker.disk.file(&name.to_string()) = bytes;
+            copy.scrub(name);
+        }
+        for _ in 0..2 {
+            assert_eq!(copy.check(), [], "seed {seed}");
+            copy.serve_unevenly(dice, 20);
+        }
+    }
+    assert!(rescues > healed && healed > 0);
+}
+
 /// See `journal/bugs/slow-lender-stalls-a-rebuild.md`.
 #[test]
 fn no_merge_begins_while_blocks_are_being_fetched_unless_a_peer_waits_or_memory_fills() {
