@@ -277,3 +277,11 @@ So a change to what boxes or simulated phones send is likely to fail some tests 
 **Planted bugs.** Sixteen patches had to be made again by hand, and three are new. The simulator caught all of those. The others still apply, but were not hunted again, except for CI's three.
 
 The soak, the fuzzers, the timing test and the further scenes were not run.
+
+## After presence, bypasses and quicker elections
+
+These changed the course of every seed. Each failure was traced, and no seed was changed.
+
+| test | cause | fix |
+|---|---|---|
+| long cuts beside endless elections, an expected failure that passed | [It had failed by 1%,](bugs/long-cuts-wear-a-tpm.md) and now came to 462,692 writes. The bug remains: elections 10 ms apart take 630,901 | The test runs both paces, and demands the same limit of each |

@@ -245,6 +245,13 @@ mod tests {
     #[ignore = "slow"]
     #[should_panic(expected = "known issue")]
     fn long_cuts_beside_endless_elections_leave_a_tpm_for_ten_years() {
+        let writes = [100, 10].map(|pause| writes_with_endless_elections(millis(pause)));
+        let is_bearable = writes.iter().all(|it| *it < 500_000);
+        assert!(is_bearable, "known issue: {writes:?} writes");
+    }
+
+    /// In ten years, if each leader of log 0 is cut off this long after the last cut has healed.
+    fn writes_with_endless_elections(pause: Duration) -> u128 {
         let mut world = forgetful();
         let (began, mut floors) = (world.now(), vec![world.machines[0].hardware.floor()]);
         come_back_log_by_log(&mut world, &mut floors);
@@ -260,11 +267,10 @@ mod tests {
                 world.run_until(RECOVERY, has_another).unwrap();
                 world.heal(&ways);
             }
-            world.run_for(millis(100)).unwrap();
+            world.run_for(pause).unwrap();
             floors.push(world.machines[0].hardware.floor());
         }
-        let writes = in_ten_years(floors, world.now() - began);
-        assert!(writes < 500_000, "known issue: {writes} writes");
+        in_ten_years(floors, world.now() - began)
     }
 
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Here the logs' clocks run true.
