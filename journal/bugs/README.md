@@ -372,6 +372,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
 - [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
 - [Three boxes that were down passed for failing links](down-boxes-pass-for-a-stall.md)
+- [Bypasses deepened a shortage of CPU](copies-feed-a-shortage.md)
 - [Everyone stopped when only one site reached the others](hub-says-no-majority.md)
 - [A dead leader's last append put off its election](late-append-undoes-a-hurry.md)
 - [One bad page kept a reopened majority from serving](lender-lags-behind-a-hole.md)

@@ -7,6 +7,9 @@
 //!
 //! A bypass carries copies, and the link keeps its own frames. So a false alarm costs bytes and no time, nothing is
 //! overtaken when it ends, and a host that forges a complaint cannot draw frames away to drop them.
+//!
+//! Copies cost CPU, and a lack of that makes links look silent. So a box *rests* from all this when it is late itself,
+//! and when it has sent copies for too long.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,8 +17,9 @@ use std::time::Duration;
 use super::context::Context;
 use super::messages::{Message, Silence};
 use super::tuning::{
-    BROKEN_TICKS, BYPASS_TICKS, COMPLAINT_TICKS, KEPT_FRAME_BYTES, KEPT_FRAME_TICKS,
-    SOUND_LINK_TICKS, STEADY_GAP_TICKS, STEADY_TICKS, SUSPICION_TICKS,
+    BROKEN_TICKS, BYPASS_TICKS, COMPLAINT_TICKS, COPYING_SHARE, COPYING_TICKS, KEPT_FRAME_BYTES,
+    KEPT_FRAME_TICKS, LATE_REST_TICKS, SOUND_LINK_TICKS, STEADY_GAP_TICKS, STEADY_TICKS,
+    SUSPICION_TICKS,
 };
 use super::words::Notice;
 use crate::kernel::{Seat, Situation, Wire};
@@ -33,6 +37,10 @@ pub struct Silences {
     bypasses: BTreeMap<u8, (Seat, Duration)>,
     /// For each site, when frames for it were last known to have been lost for long.
     broken_at: BTreeMap<u8, Duration>,
+    ticked_at: Duration,
+    resting_ticks: u32,
+    /// The time without copies that it owes for those that it has sent.
+    owed_ticks: u32,
 }
 
 /// What has come on one link. It counts in ticks, so a box that wakes from a pause listens before it complains.
@@ -117,17 +125,37 @@ impl Silences {
         let is_recent = |then: &&Duration| at.within(SOUND_LINK_TICKS, **then);
         self.broken_at.values().filter(is_recent).count() > 1
     }
+
+    fn rest_if_due(&mut self, at: &Situation) {
+        self.resting_ticks = self.resting_ticks.saturating_sub(1);
+        self.owed_ticks = match self.bypasses.is_empty() {
+            true => self.owed_ticks.saturating_sub(1),
+            false => self.owed_ticks + COPYING_SHARE - 1,
+        };
+        if self.owed_ticks > COPYING_TICKS * (COPYING_SHARE - 1) {
+            self.resting_ticks = self.owed_ticks;
+        }
+        // A tick may wait half a tick for other work. This one is a whole tick later than that.
+        let last = std::mem::replace(&mut self.ticked_at, at.now);
+        if at.now.saturating_sub(last) > at.ticks(5) / 2 {
+            self.resting_ticks = self.resting_ticks.max(LATE_REST_TICKS);
+        }
+        if self.resting_ticks > 0 {
+            self.bypasses.clear();
+        }
+    }
 }
 
 pub fn tick(cx: &mut Context) {
     let (at, own) = (cx.situation, &mut cx.shared.silences);
     own.deaf_ticks = own.deaf_ticks.saturating_add(1);
+    own.rest_if_due(at);
     own.streams.retain(|seat, _| at.linked.contains(seat));
     own.sent.values_mut().for_each(|it| it.trim(at));
     (own.bypasses).retain(|_, (via, until)| at.now < *until && at.linked.contains(via));
     let due = |(seat, it): (&Seat, &mut Stream)| it.tick().then_some(*seat);
     let due = Vec::from_iter(own.streams.iter_mut().filter_map(due));
-    if own.may_complain {
+    if own.may_complain && own.resting_ticks == 0 {
         due.into_iter().for_each(|seat| _ = complain(cx, seat));
     }
 }
@@ -158,6 +186,7 @@ fn complain(cx: &mut Context, sender: Seat) -> Option<()> {
 
 pub fn receive(cx: &mut Context, from: Seat, message: Silence) {
     match message {
+        _ if cx.shared.silences.resting_ticks > 0 => {}
         Silence::Complaint {
             receiver, sender, ..
         } if receiver == from => {
@@ -343,6 +372,34 @@ mod tests {
         fleet.is_idle = true;
         let Counts { words, copies, .. } = fleet.run(200);
         assert_eq!((words, copies), (3, 0));
+    }
+
+    #[test]
+    fn a_box_that_is_short_of_time_sends_no_copies() {
+        let mut fleet = Fleet::new(true);
+        fleet.is_cut = true;
+        assert!(fleet.run(10).copies > 0);
+        for (at, _) in &mut fleet.boxes {
+            at.now += at.ticks(2);
+        }
+        assert_eq!(fleet.run(20).copies, 0);
+    }
+
+    #[test]
+    fn no_run_of_complaints_keeps_copies_going() {
+        let (mut fleet, mut copies) = (Fleet::new(true), 0);
+        let ticks = 2 * COPYING_SHARE * COPYING_TICKS;
+        for tick in 0..ticks {
+            let forged = Message::Silence(Silence::Complaint {
+                receiver: 1,
+                sender: 0,
+                since: Duration::ZERO,
+                until: Duration::from_secs(1000 + u64::from(tick)),
+            });
+            fleet.under_way.push((2, 0, Wire::of_host(&forged)));
+            copies += fleet.run(1).copies as u32;
+        }
+        assert!((COPYING_TICKS..ticks / 8).contains(&copies), "{copies}");
     }
 
     #[test]

@@ -74,6 +74,11 @@ pub const BYPASS_TICKS: u32 = SOUND_LINK_TICKS + LINK_REPORT_TICKS;
 /// What has gone on a wide link is kept until a complaint could have come, and up to a second of a log at peak.
 pub const KEPT_FRAME_TICKS: u32 = STEADY_GAP_TICKS + SUSPICION_TICKS + LONGEST_TRIP_TICKS;
 pub const KEPT_FRAME_BYTES: usize = 1 << 20;
+/// A box whose tick came late takes no part in bypasses for this long.
+pub const LATE_REST_TICKS: u32 = 50;
+/// A box sends copies for so long at a stretch, and in the long run for one part in so many of the time.
+pub const COPYING_TICKS: u32 = 1500;
+pub const COPYING_SHARE: u32 = 10;
 
 // Costs.
 
