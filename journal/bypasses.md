@@ -68,11 +68,11 @@ It ran 45 boxes on the even map at 760 calls a second, on a quiet machine of 32 
 |---|---|---|---|---|
 | 16 cores: worst p99 in the cut, the one-way cut and the flapping, ms | 436 | 432 | 217 | 235 |
 | 16 cores, one hub: p99; worst second's share | 2,240; 0.01 | 2,190; 0.06 | 437; 0.76 | 429; 0.74 |
-| boxes confined to two cores for 12 s, no fault: served a second | 376 | 760 | 131 | 678 |
+| boxes confined to two cores for 12 s, no fault: served a second, with a second or so of the recovery | 376 | 760 | 131 | 678 |
 | the same on three cores | 413 | 768 | 446 | 741 |
 
 - **The collapse was a shortage of CPU.** On eight cores or fewer, which the lab's relays share, `broken-links.toml` collapses without bypasses too, and before them. On 16 no call failed.
-- **[The copies did deepen a shortage,](bugs/copies-feed-a-shortage.md)** so a late box now rests. After a confinement to one, two or three cores, every build served all calls within 5 s of its end, and had its old p99 within 10 s.
+- **[The copies did deepen a shortage,](bugs/copies-feed-a-shortage.md)** so a late box now rests. After a confinement to one, two or three cores, no build failed a call that began over 2 s after its end, and all had their old p99 after about 11 s.
 - **Resting is not enough.** Other threads, or the lab's relays, can be late while the vault's is not. In the audit after a collapse, on eight cores, resting boxes still logged 1,272 bypasses. It took longer than with none in all four such runs: 49 s against 35 in the one that was timed. So copies also have an allowance, which only unit tests have tried. A link that flaps for over 30 s is then left to the reports.
 - **The lab's delay is a queue in the sender's process.** A pause holds frames that a real network would have delivered, which may be why only real processes open bypasses on waking.
 - **By reading: one hostile host** can spend every box's allowance, and make links seem to break. Each election then waits 1.6 s longer. It cannot depose a leader that a majority hears.

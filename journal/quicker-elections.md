@@ -50,3 +50,9 @@ With 12 of 15 disks taking 150 ms a sync, or in the stalls just before that, one
 - **A leader is deaf if each of its open links is silent.** Where links stall and close by chance, the few that were open had often just been stalled. Lossy leaders stepped down in the first second, before any grade showed, and [lossy boxes won](bugs/lossy-boxes-win-elections.md) in 4 of 141 seeds. Any frame at all now counts.
 - **Bypasses cannot harm an election.** They carry a lossy candidate's requests too, and such boxes won in 3 of 124 seeds. But a bypass also proves that links are failing and not boxes, so candidates now wait while several are needed.
 - **Our first measure of a gap was the time between two entries.** A log that is led far from home gets no tries, so every death seemed to cost 0.85 s. The test now keeps each log busy.
+
+## An independent review
+
+It found nothing to mend. By reading, the new rules change only when a box stands, grants a pre-vote or steps down, and no ruling rests on those timers.
+Five real boxes at 200 calls a second held no election with round trips of 80 or 360 ms, whether idle, with 1% of packets lost, or with syncs of 300 ms. 45 boxes that were [short of CPU](bypasses.md#an-independent-review) for 12 s changed leaders 3 to 14 times, and before these rules 8 to 10 times.
+A roll from release 0.3.0, back and forward again, lost no call. It did not try TPMs, heavier loss, or a silent leader in a mixed fleet.

@@ -100,3 +100,8 @@ So it is one event, 4 to 6 s after the first call, and by our estimate about 10 
 A pause between the start and the load would part the first two from the rest. The slow start on separate machines is [still a guess](who-waits-longest.md#not-found).
 
 Two suspects were cleared. In a run of 45 boxes no log changed its leader, and in this one page faults were not gathered at the start. They do take 2 to 6% of a vault's thread while its heap grows.
+
+## An independent review
+
+By reading, every tick stirs each log, so a missed wake-up costs at most one. Rarer inventories can delay the census, and cannot falsify it: each still counts only by its echo, on the asker's own clock.
+Their rounds are now counted in ticks, so a starved box tells less often. A roll from release 0.3.0, back and forward again, lost no call. It did not try an amendment on a starved fleet.
