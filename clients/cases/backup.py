@@ -257,6 +257,21 @@ def a_write_with_no_answer_stays_unfinished_until_it_is_made_again(home):
 
 
 @case
+def a_second_change_that_fails_after_its_write_stays_unfinished(home):
+    for request in (["change_password", kills.LAST_PASSWORD], ["turn_off", PASSWORD]):
+        device = home.device()
+        key = device.done("start_over", PASSWORD)
+        device.start(SHORT_MS).on_step = lambda kind, _: kind == "finish"
+        same(device.ask(*request).split()[0], "failed")
+        device.start(SHORT_MS).on_step = lambda kind, _, it=device: kind == "answer" and setattr(it.relay, "is_down", True)
+        same(device.ask("change_password", NEW_PASSWORD).split()[0], "failed")
+        device.relay.is_down, device.on_step = False, lambda *_: False
+        device.start().expect("set_password unfinished_password", "status")
+        device.expect("set_password unfinished_password", "restore", PASSWORD)
+        device.expect(f"done {key} 10", "turn_on", PASSWORD)
+
+
+@case
 def nothing_is_sent_that_could_not_be_stored(home):
     device = home.device()
     device.is_full = True

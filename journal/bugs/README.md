@@ -136,6 +136,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## Clients
 
+- [A `Backup` said `failed`, and forgot that it had replaced the password](failed-change-is-forgotten.md)
 - [In a page, a new account brought a spent anchor back](page-revives-an-anchor.md)
 - [In the example services, one person's name could pass for another's](a-name-passes-for-another.md)
 - [A second run of a list deleted the key of a number's next owner](second-run-deletes-the-next-owner.md)

@@ -58,7 +58,14 @@ export async function setPassword(
 }
 
 /** A reset with another key costs nothing, so it tries each that this device has held. */
-async function reset(door: Door, password: string, first: Screen, visit: Visit, before: Sight): Promise<On> {
+async function reset(
+  door: Door,
+  password: string,
+  first: Screen,
+  visit: Visit,
+  before: Sight,
+  mayRepeat = true,
+): Promise<On> {
   if (before.guessesLeft === undefined) throw new Halt("no_backup");
   const { keys, unfinished: earlier } = visit.state;
   for (const [at, key] of keys.entries()) {
@@ -71,10 +78,14 @@ async function reset(door: Door, password: string, first: Screen, visit: Visit, 
     const present = await screen.account[PRESENT](visit);
     if (!("result" in present) && (await screen.account.resume(screen.receipt, visit)).result === "changed") {
       await finish(door, confirmedAt(key, present, await checkOf(door, password, "folded", visit)));
+    } else if (earlier && mayRepeat) {
+      // This device's earlier write may have come between. None can now, so one more shows the version.
+      // The note stays until then, since the old password is gone even if this call fails.
+      visit.state = await door.item.load();
+      const next = door.account(visit);
+      return reset(door, password, next, visit, await door.look(next.account, visit), false);
     } else {
       await finish(door, confirmedAt(key, { fleet: before.fleet, version: before.version + 1 }, null));
-      // This device's earlier write may have come between. None can now, so one more shows the version.
-      if (earlier) return setPassword(door, password, {}, false, visit);
     }
     return on(key, before.guessesLeft);
   }

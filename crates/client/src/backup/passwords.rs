@@ -49,7 +49,7 @@ impl Backup {
         // An account makes one such write, since a repeat would hear the result of the first.
         let mut account = self.screen.take().expect("it is open").account;
         if before.guesses_left.is_some() || !may_enroll {
-            return self.reset(password, account, &visit, before).await;
+            return self.reset(password, account, visit, before, true).await;
         }
         let key = BackupKey::new(rand::random());
         self.begin_a_password(&key)?;
@@ -59,7 +59,7 @@ impl Backup {
             Outcome::Exists => {
                 let mut account = self.door.account(&visit)?;
                 let before = self.door.look(&mut account, &mut visit).await?;
-                return self.reset(password, account, &visit, before).await;
+                return self.reset(password, account, visit, before, true).await;
             }
             other => return Err(self.failed_write(other, visit.state.unfinished)),
         };
@@ -82,15 +82,16 @@ impl Backup {
         &mut self,
         password: &Password,
         account: Account,
-        visit: &Visit,
+        mut visit: Visit,
         before: Sight,
+        may_repeat: bool,
     ) -> Result<On, Setback> {
         let guesses_left = before.guesses_left.ok_or(Cause::NoBackup)?;
         let (earlier, mut first) = (visit.state.unfinished, Some(account));
         for key in &visit.state.keys {
             let mut account = match first.take() {
                 Some(account) => self.begin_a_password(key).map(|()| account)?,
-                None => self.door.account(visit)?,
+                None => self.door.account(&visit)?,
             };
             let (save, receipts) = mpsc::channel();
             account.on_receipt(move |it| drop(save.send(it.to_owned())));
@@ -104,21 +105,21 @@ impl Backup {
             let present = account.present().await.ok();
             let stays =
                 present.is_some() && matches!(account.resume(&receipt).await, Outcome::Changed);
+            // This device's earlier write may have come between. None can now, so one more shows the version.
+            // The note stays until then, since the old password is gone even if this call fails.
+            if !stays && earlier.is_some() && may_repeat {
+                visit.state = self.door.item.load()?;
+                let mut account = self.door.account(&visit)?;
+                let before = self.door.look(&mut account, &mut visit).await?;
+                return Box::pin(self.reset(password, account, visit, before, false)).await;
+            }
             let next = next_in(before.present.fleet, before.present);
             let made = present.filter(|_| stays).unwrap_or(next);
             let check = match stays {
                 true => self.check_of(password, Spelling::Folded).await,
                 false => None,
             };
-            let on =
-                self.finish_a_password(Confirmed::new(key.clone(), made, check), guesses_left)?;
-            return match earlier {
-                // This device's earlier write may have come between. None can now, so one more shows the version.
-                Some(_) if !stays => {
-                    Box::pin(self.set_password(password, Need::SignIn, false)).await
-                }
-                _ => Ok(on),
-            };
+            return self.finish_a_password(Confirmed::new(key.clone(), made, check), guesses_left);
         }
         // The record is another device's, so no password of this one's can still arrive.
         self.door.item.update(|it| {
