@@ -5,14 +5,16 @@ import { ask, cloud, grant } from "./stand-ins.js";
 
 const [name = "ana", device = "phone"] = process.argv.slice(2);
 const path = (item: string) => `out/${device}.${item}`;
-const client = new Client(parseFleet(fs.readFileSync("out/fleet/fleet.json", "utf8")));
+const [read, folder] = [(file: string) => fs.readFileSync(file, "utf8"), fs.openSync("out", "r")];
+const client = new Client(parseFleet(read("out/fleet/fleet.json")));
 const backup = client.backup(name, {
   credentials: (need) => grant(name, need), // Ask your account service.
   store: {
-    getItem: (item) => (fs.existsSync(path(item)) ? fs.readFileSync(path(item), "utf8") : null),
+    getItem: (item) => fs.statSync(path(item), { throwIfNoEntry: false }) && read(path(item)),
     setItem(item, text) {
       fs.writeFileSync(path("draft"), text, { mode: 0o600, flush: true });
-      fs.renameSync(path("draft"), path(item)); // On a phone, use the keychain.
+      fs.renameSync(path("draft"), path(item));
+      fs.fsyncSync(folder); // On a phone, use the keychain.
     },
   },
 });

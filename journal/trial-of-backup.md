@@ -1,0 +1,43 @@
+# An independent trial of `Backup`
+
+Someone who had not seen the project built an app in TypeScript on Node, and tried to lose a key with it, or to spend a guess that the person had not typed. It ran against three real boxes with cheap stretching, and the example account service.
+
+**No key was lost, and no untyped guess was spent.** One bug left the person trusting a password that was gone, which loses the key if the phone is then lost. It is mended.
+
+The README was enough to start a fleet, enroll, recover and find `judge`. The guide was not quite enough for the app: the callback's argument and the service's routes came from the examples and the type declarations. The library's source was read only after the first round of faults.
+
+## What broke
+
+| find | now |
+|---|---|
+| [A second change of password gave `failed`, took effect, and left `status` at `done`.](bugs/failed-change-is-forgotten.md) | Mended in both libraries. |
+| `failed` says to offer the same call again. But a `startOver` failed after its deletion, another device turned the backup on, and the repeat destroyed that one too. The other device kept its key. | The guide says to ask each time. |
+| Two devices set a password at once. Both heard `done`, sometimes from `status` too, and the loser's password cost a guess. No reminder approved it. | The guide said so only of `Account`, and now of `Backup`. |
+| An app that dies after its last write to the store has a new password, and the person has not been told. `status` gives `done`, as it does if the app died before the first. | The guide says to set one again. |
+| The guide's own store broke its rules. `existsSync` is false after any error, and the folder was not synced after the rename. This was found by reading. | Mended. |
+| The guide said that look-alikes in a code do not matter. S for 5, Z for 2, U for V and Cyrillic letters are refused, as is a code that is pasted with its label. None gave a wrong key. | The guide says what is taken. |
+| `recoveryCode` fails with no network and after a lockout, even on a device that holds the key. | The guide says to show it early. |
+
+Four finds are harmless, and are left:
+
+- If another device writes after `prepare`, `restore` gives `done`, and `status` then asks for another.
+- A device whose store takes no write cannot restore, even with a code.
+- Of two processes that turn on at once on one store, the loser can make the device ask for a `restore`. The guide forbids that.
+- One `status` gave `other_account` just after a killed `startOver`. The callback fetches the generation and the credentials in two requests, and the deletion probably came between.
+
+## What it tried
+
+| fault | how much |
+|---|---|
+| `SIGKILL` at a random moment of each call that writes or guesses | 80 kills |
+| Two devices make random calls. The app dies at a write to the store, or requests are held and delivered later, or an answer is lost. | 72 histories with 156 deaths; 53 histories came after the fix |
+| Two processes on one store | 22 pairs of calls |
+| Two devices call `turnOn`, `changePassword`, `startOver` or `turnOff` at once | each pair, three times |
+| A store that cannot be written or read, fills in mid-call, is rolled back, or is emptied | once each |
+| Every box is paused, and answers late | once |
+| `checkPassword` after another device's write, a race, or a store's rollback | also after each random history |
+| A recovery code as it is typed or pasted | about 30 spellings |
+
+## What it did not try
+
+Moves, passkeys, browsers, Kotlin and Swift. Rust ran only the shared cases. There was no power cut, no really full disk, no rollback of the fleet, no fleet of 0.3.0, and no hostile gateway beyond delay and loss. The trial's scripts are not kept.
