@@ -29,7 +29,7 @@ Four finds are harmless, and are left:
 
 | fault | how much |
 |---|---|
-| `SIGKILL` at a random moment of each call that writes or guesses | 80 kills |
+| `SIGKILL` at a random moment of each call that writes or guesses | 79 kills |
 | Two devices make random calls. The app dies at a write to the store, or requests are held and delivered later, or an answer is lost. | 72 histories with 156 deaths; 53 histories came after the fix |
 | Two processes on one store | 22 pairs of calls |
 | Two devices call `turnOn`, `changePassword`, `startOver` or `turnOff` at once | each pair, three times |
