@@ -315,6 +315,10 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
     for number in 0..5 {
         let chip = swap_hardware(&rig, number).await;
         people.mistype(0..1, 9 - number as u8);
+        eventually("the new box listens", async || {
+            rig.boxes()[number].admin.metrics().await.is_ok()
+        })
+        .await;
         assert_says(
             &rig.boxes()[number]
                 .status()
