@@ -11,7 +11,7 @@ With a try at `c` and a refusal at `r`, `(c - 3r) / (c - r)` is left. So 90% nee
 | Cut refused opens to a header in the socket; `sendmmsg` | Both were built earlier, and gained nothing: see [three inboxes](three-inboxes.md#what-failed) and [refusing once](refusing-once.md#a-second-attempt). |
 | Tell only one refused call in eight | 3,500 of 46,000, and it had not recovered 8 s later. Silent phones send copies, and connect. |
 | Close the port, so that the system replies by ICMP | On paper. The system sends 1,000 of those a second. |
-| **An XDP program that turns an `open` into its refusal** | 16,000 and 17,400 of 64,000. Taken. |
+| **An XDP program that turns an `open` into its refusal** | 16,000 and 17,400 of 64,000. Shipped, but [off by default](#an-independent-review). |
 
 The gateway gives the program room for as many datagrams as it has served, up to 160. The program refuses only for 50 ms after the gateway last asked, so a hung gateway falls silent, and phones go elsewhere.
 
@@ -69,3 +69,13 @@ Holding probes did harm in [an overload of the boxes](what-feeds-an-overload.md)
 
 **The target of 18 is missed, and nothing was changed for it.** The system has three fifths of a profile, so even free code of our own would leave about 25. jemalloc's 8% was not taken, since nothing yet shows that it gives a crowd's memory back.
 What is left to try is to take the datagrams past the system's sockets too (AF_XDP). Loopback cannot measure that.
+
+## An independent review
+
+It only read the code. It found no way to amplify, to loop, or to keep a privilege.
+
+- **Open: a flood can have people refused beside an idle gateway.** Frames that Linux drops after the program, as for a bad length, take room and are never seen. Once the driver is refusing, one full batch with good passes every 50 ms keeps it so. Renewing only while the gateway is behind would bring back our wrong guess. A shorter lease might do, and was not tried.
+- With a wildcard address it answers for any destination, and before the firewall.
+- Mended: copies could leave the room in debt; under the plain unit, `--xdp` aborted where it should warn; the unit locked too little memory for Linux before 5.11.
+
+`install-gateway` had turned it on by default. We took that back, since the first find is a new way to refuse people.

@@ -25,9 +25,9 @@ struct Arguments {
     #[arg(long, value_name = "MS", default_value_t = 0)]
     notice_ms: u64,
     /// In an overload, have this network interface's driver refuse calls; needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN to start
-    // At three times its limit a gateway then serves four fifths of its best, and not a fifth. It is off here because
-    // it needs the interface's name and privileges. `deploy/install-gateway` gives both. See
-    // journal/refusing-in-the-driver.md.
+    // At three times its limit a gateway then serves four fifths of its best, and not a fifth. It is off because a
+    // careful flood can turn it against people, and no network card has run it. Turn it on where a surge is the greater
+    // danger, after a trial on that card. See journal/refusing-in-the-driver.md.
     #[arg(long, value_name = "INTERFACE", env = "HUSHVAULT_XDP")]
     xdp: Option<String>,
     /// Log one JSON object a line

@@ -23,7 +23,7 @@ use crate::rig::*;
 const CHIP: &str = "var/lib/hushvault-chip/chip";
 
 /// What needs a network or root.
-const STUBS: [(&str, &str); 16] = [
+const STUBS: [(&str, &str); 15] = [
     (
         "ssh",
         r#"cd "machines/$1" && shift && DESTDIR=$PWD sh -c "$(echo "$*" | sed 's| /| ./|g')""#,
@@ -66,7 +66,6 @@ const STUBS: [(&str, &str); 16] = [
         [ "$verb" = encrypt ] && { pwd; base64; } || cat "$1" | { read -r machine && [ "$machine" = "$PWD" ] && base64 -d; }"#,
     ),
     ("sysctl", ""),
-    ("ip", "echo default via 192.0.2.1 dev ens5 proto dhcp"),
     ("curl", ""),
     ("openssl", r#"od -An -N32 -tx1 /dev/urandom | tr -d ' \n'"#),
 ];
@@ -491,13 +490,13 @@ fn upgrading_a_gateway_keeps_its_renewed_certificate() {
 }
 
 #[test]
-fn a_gateway_refuses_in_the_default_routes_driver_unless_it_is_told_otherwise() {
+fn a_gateway_refuses_in_a_driver_from_when_one_is_named_until_none_is() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());
     let (etc, upgrade) = install_a_gateway(&desk);
     let unit =
         || fs::read_to_string(etc.join("../systemd/system/hushvault-gateway.service.d/xdp.conf"));
-    assert!(unit().unwrap().contains("HUSHVAULT_XDP=ens5\n"));
+    assert!(unit().is_err());
     let with = |word| {
         upgrade.replace(
             "install-gateway $site",
@@ -505,6 +504,7 @@ fn a_gateway_refuses_in_the_default_routes_driver_unless_it_is_told_otherwise() 
         )
     };
     stdout_of(desk.run(&with("bond0")));
+    stdout_of(desk.run(&upgrade));
     assert!(unit().unwrap().contains("HUSHVAULT_XDP=bond0\n"));
     stdout_of(desk.run(&with("none")));
     assert!(unit().is_err());

@@ -45,7 +45,7 @@ impl Xdp {
             })?;
             Ok(Self { words, _link })
         })();
-        give_up_privileges().expect("a process may always give up a capability");
+        give_up_privileges().expect("a unit that gives capabilities must allow `capset`");
         attached
     }
 
@@ -68,13 +68,18 @@ fn load(listening: SocketAddr, workers: usize) -> io::Result<(OwnedFd, &'static 
 }
 
 fn give_up_privileges() -> io::Result<()> {
+    let needed = CapabilitySet::BPF | CapabilitySet::PERFMON | CapabilitySet::NET_ADMIN;
     let mut sets = capabilities(None)?;
+    // A unit that gives none of them also forbids the call that gives them up.
+    if !sets.permitted.intersects(needed) {
+        return Ok(());
+    }
     for set in [
         &mut sets.effective,
         &mut sets.permitted,
         &mut sets.inheritable,
     ] {
-        set.remove(CapabilitySet::BPF | CapabilitySet::PERFMON | CapabilitySet::NET_ADMIN);
+        set.remove(needed);
     }
     Ok(set_capabilities(None, sets)?)
 }
@@ -92,9 +97,11 @@ impl Valve {
         self.word(Word::Refused).swap(0, Relaxed)
     }
 
-    /// For so many more datagrams, up to [`MOST_ROOM`].
+    /// For so many more datagrams, up to [`MOST_ROOM`]. Copies of a call that was passed leave no debt.
     pub fn make_room(&self, datagrams: usize) {
-        let more = |room: u64| Some((room as i64 + datagrams as i64).min(MOST_ROOM as i64) as u64);
+        let more = |room: u64| {
+            Some(((room as i64).max(0) + datagrams as i64).min(MOST_ROOM as i64) as u64)
+        };
         self.word(Word::Room)
             .fetch_update(Relaxed, Relaxed, more)
             .ok();

@@ -191,7 +191,7 @@ fn a_worker_gets_as_many_as_it_has_served_and_a_calls_pieces_meet_one_fate() {
     assert!(is(call(0), [SEND_BACK, DROP]) && is(call(2), [SEND_BACK, DROP]));
     assert!(is(call(1), [PASS, PASS]) && is(call(4), [PASS, PASS]));
     assert!(is(call(7), [SEND_BACK, DROP]));
-    Valve::of(driver.words, 1).make_room(1000);
+    Valve::of(driver.words, 1).make_room(1);
     assert!(is(call(10), [PASS, PASS]));
 }
 
