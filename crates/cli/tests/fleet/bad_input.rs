@@ -266,9 +266,6 @@ async fn batch_answers_every_bad_line_with_invalid_and_goes_on() {
         with(status(0), "site", 5),
         with(status(0), "box", 5),
         with(recover(0), "password", Value::Null),
-        with(recover(0), "new_password", "fig-leaf-377"),
-        with(recover(0), "key", key(0)),
-        with(recover(0), "op", "delete"),
         with(enroll(1), "key", "abc"),
         with(enroll(1), "password", "password"),
     ];

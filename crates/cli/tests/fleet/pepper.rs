@@ -75,7 +75,7 @@ async fn another_secret_is_refused_costs_nothing_and_is_noticed_by_the_prober() 
     let token = command(&rig, "token --dir . person-0");
     assert_eq!((token.status.code(), token.stdout.len()), (Some(16), 0));
     let reset = with(
-        with(with(status(0), "op", "reset_password"), "key", key(0)),
+        with(enroll(0), "op", "reset_password"),
         "new_password",
         password(1),
     );

@@ -23,15 +23,11 @@ async fn a_job_does_only_what_its_scope_allows_and_resumes_where_it_was_cut_off(
         with(request, "credentials", credentials)
     };
     let op = |op, person| {
-        let renewed = |request| with(request, "new_password", "fig-leaf-377");
-        let request = match op {
-            "enroll" | "replace_key" => enroll(person),
-            "recover" | "erase" => recover(person),
-            "change_password" => renewed(recover(person)),
-            "reset_password" | "repair" => renewed(with(status(person), "key", key(person))),
-            _ => status(person),
-        };
-        with(request, "op", op)
+        with(
+            with(enroll(person), "new_password", "fig-leaf-377"),
+            "op",
+            op,
+        )
     };
     assert_fails(&token("status,destroy", "ana"), "must list some of");
 

@@ -63,25 +63,6 @@ enum Op {
     Delete,
 }
 
-impl BatchRequest {
-    /// Whoever gives such a field expects it to be checked or stored.
-    fn unused_field(&self) -> Option<&'static str> {
-        let used: &[&str] = match self.op {
-            Op::Status | Op::Delete => &[],
-            Op::Recover | Op::Erase => &["password"],
-            Op::Enroll | Op::ReplaceKey => &["password", "key"],
-            Op::ChangePassword => &["password", "new_password"],
-            Op::ResetPassword | Op::Repair => &["key", "new_password"],
-        };
-        let given = [
-            self.password.as_ref().and(Some("password")),
-            self.new_password.as_ref().and(Some("new_password")),
-            self.key.as_ref().and(Some("key")),
-        ];
-        given.into_iter().flatten().find(|it| !used.contains(it))
-    }
-}
-
 /// With its request. It keeps its call's turn until it is printed, so a slow reader slows the intake.
 type Answer = (Value, Value, OwnedSemaphorePermit);
 
@@ -222,9 +203,6 @@ impl Batch {
     }
 
     async fn call(&self, request: BatchRequest) -> Result<Outcome> {
-        if let Some(field) = request.unused_field() {
-            bail!("this op takes no `{field}`; leave that out, or check the op");
-        }
         let has_password = !matches!(request.op, Op::Status | Op::Delete);
         ensure!(
             self.job.is_none() || !has_password,
