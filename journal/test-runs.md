@@ -285,3 +285,6 @@ These changed the course of every seed. Each failure was traced, and no seed was
 | test | cause | fix |
 |---|---|---|
 | long cuts beside endless elections, an expected failure that passed | [It had failed by 1%,](bugs/long-cuts-wear-a-tpm.md) and now came to 462,692 writes. The bug remains: elections 10 ms apart take 630,901 | The test runs both paces, and demands the same limit of each |
+| resizings from three boxes, seed 38 | [The host:](bugs/borrowers-swamp-a-lender.md) borrowers asked a slow lender again, and so made it slower | They wait longer for one that has answered late |
+
+Three more seeds had failed on trees that were never landed, and were **not traced.** Seed 67 of the resizings left a new box in mid-fetch, as 38 did. Seed 171, and seed 59 with amendments and hostile hosts, could not reopen. Those two pass on the three and two landed trees that we tried, which says nothing of their cause.

@@ -513,6 +513,34 @@ mod tests {
         assert_eq!(serves, Ok(true));
     }
 
+    /// See `journal/bugs/borrowers-swamp-a-lender.md`.
+    #[test]
+    #[ignore = "slow"]
+    fn six_new_boxes_get_their_seats_though_their_lenders_answer_late() {
+        (0..4).into_par_iter().for_each(|seed| {
+            let mut world = calm_with(seed, 3, |it| {
+                plan(it);
+                (it.block_facts, it.latency, it.tuning) = (1, millis(40), Default::default());
+            });
+            let works = &mut Works::default();
+            for account in 0..120 {
+                (world.call_each(vec![(account, Op::Enroll, 0)], true)).unwrap();
+            }
+            world.plan.disk_latency = millis(60);
+            let mut seats = Vec::from_iter(world.charter.seats.iter().copied().map(Some));
+            for seat in 3..MOST_SEATS as Seat {
+                let chip = (works.blank.push_mut(Hardware::new(&mut world.dice))).public_key();
+                let site = world.site_of_seat(seat);
+                seats.push(Some(SeatHolder { site, chip }));
+            }
+            let signed = world.sign_amendment(Provision::Seats(Target(seats)));
+            world.process(0).engine.vault.amend(signed).unwrap();
+            let all_serve = |it: &World| it.seated().len() == MOST_SEATS && it.serves_everywhere();
+            let in_time = world.follow_until(works, seconds(60), all_serve);
+            assert_eq!(in_time, Ok(true), "seed {seed}");
+        });
+    }
+
     /// See `journal/bugs/leaving-box-holds-the-named-copy.md`.
     #[test]
     #[ignore = "slow"]

@@ -126,6 +126,8 @@ pub const PHASE_AGING: Duration = Duration::from_micros(100);
 pub const BUSY_STORE_JOBS: usize = 320;
 /// How long a peer has to answer a request for names or pages.
 pub const REPLY_TICKS: u32 = 40;
+/// A lender that has answered too late has this much longer, until it fails to answer at all.
+pub const QUEUED_REPLY_TICKS: u32 = 400;
 /// A reply that may be queued on a slow link is awaited a tick for so many bytes. With all five logs' batches on one
 /// link, that is enough down to about 3 Mbit/s. A small reply costs little to ask for again.
 pub const LATE_BYTES_PER_TICK: usize = 400;

@@ -3,7 +3,7 @@
 //!
 //! It writes a peer's bytes unread, but only over pages that were of no use.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,7 +14,9 @@ use crate::kernel::segments::{Name, PAGE};
 use crate::kernel::{Seat, Survey};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages};
-use crate::policy::tuning::{CHUNKS_PER_LINK, REPLY_TICKS, REQUESTS_PER_LOG, REQUESTS_PER_PEER};
+use crate::policy::tuning::{
+    CHUNKS_PER_LINK, QUEUED_REPLY_TICKS, REPLY_TICKS, REQUESTS_PER_LOG, REQUESTS_PER_PEER,
+};
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -26,6 +28,8 @@ pub(super) struct Transfers {
     is_finishing: bool,
     /// All that is fetched is charged to it, and waits for it.
     throttle: Throttle,
+    /// Each has answered a request that this box had given up, so its loans queue. To ask again would lengthen the queue.
+    tardy: BTreeSet<Seat>,
     pub ended: Vec<Ended>,
 }
 
@@ -122,11 +126,20 @@ impl Transfers {
             );
         }
         self.all.retain(|transfer| {
-            let is_lost = |it: &&Request| cx.now >= it.late_at && !it.awaited.may_be_on_its_way(cx);
+            let may_be_queued = |it: &Request| {
+                let is_there = cx.linked.contains(&it.peer) && cx.shared.links.answers(it.peer);
+                is_there
+                    && self.tardy.contains(&it.peer)
+                    && cx.within(QUEUED_REPLY_TICKS, it.late_at)
+            };
+            let is_lost = |it: &&Request| {
+                cx.now >= it.late_at && !it.awaited.may_be_on_its_way(cx) && !may_be_queued(it)
+            };
             let Some(lost) = transfer.asked.iter().find(is_lost) else {
                 return true;
             };
             source.put_last(lost.peer);
+            self.tardy.remove(&lost.peer);
             self.ended.push(Ended {
                 name: transfer.name,
                 survey: None,
@@ -180,6 +193,7 @@ impl Transfers {
             request.late_at = cx.now + cx.ticks(REPLY_TICKS);
         }
         let Some((transfer, asked)) = self.answered(from, pages) else {
+            self.tardy.insert(from);
             return;
         };
         // To end here would begin a block again from its first page, and meet the same busy owner.
@@ -286,7 +300,10 @@ mod tests {
     fn a_slow_lender_is_waited_for_and_sends_one_file_after_another_but_a_silent_one_is_given_up() {
         let (transfers, sent, _) = fetch_from_a_lender_that_takes(REPLY_TICKS / 2);
         assert!(transfers.ended.is_empty() && sent.len() == 200 && sent.is_sorted());
+        // It is silent until its first answer, which shows that it is only late.
         let (transfers, ..) = fetch_from_a_lender_that_takes(REPLY_TICKS);
+        assert_eq!(transfers.ended.len(), 1);
+        let (transfers, ..) = fetch_from_a_lender_that_takes(REPLY_TICKS + QUEUED_REPLY_TICKS + 1);
         assert_eq!(transfers.ended.len(), 10);
     }
 

@@ -1,0 +1,27 @@
+# Many new boxes swamped their lenders by asking again
+
+**How it showed.** In seed 38 of the simulator's resizings from three boxes, seven new boxes took a minute to load their ledgers from two lenders. The vault served meanwhile.
+
+**Cause.** A borrower gave a request up after 0.8 s and asked again, but the lender still had the first in its queue. So once that queue was 0.8 s long, most answers came too late to be used, and each was asked for again. In that seed one lender had over 600 jobs waiting, which is 9 s.
+
+We first suspected voting on presence, and then the links that new boxes make to retired chips. The trace showed neither: the box asked only the two sound lenders.
+
+**Fix.** An answer to a request that was given up shows that its lender is slow, and not silent. That lender then gets 8 s more for each answer, while its link carries reports. The first request that it never answers ends this.
+
+| three boxes become nine, in four seeds | before | after |
+|---|---|---|
+| disk jobs of up to 30 ms | 14 to 16 s | 14 s |
+| 45 ms | 41 to 52 s | 19 to 25 s |
+| 60 ms | 67 to 104 s | 33 to 39 s |
+
+A simulated box has one queue for all its disk jobs. A real one lends on threads of its own, so it would take a slower disk to show this. We have not tried real processes.
+
+| considered, and not built | against |
+|---|---|
+| The lender drops a request that it already has. | Its answer still comes after the borrower has moved on. |
+| Every lender gets longer. | A dead one would hold up each fetch for that long. |
+| Give the simulator threads for loans. | That would be truer, but would only hide this. |
+
+**Cost.** A lender that was once late and then halts holds up a log's fetch for 9 s, where it was 0.8. A hostile host can do that whenever it is asked, and is then asked last.
+
+**Test.** `six_new_boxes_get_their_seats_though_their_lenders_answer_late`
