@@ -36,6 +36,8 @@ pub struct Watch {
     wrong: BTreeMap<usize, BTreeSet<Share>>,
     /// For each account and try, how many copies have reached a box and not got a sealed refusal.
     unrefused: BTreeMap<(usize, Share), usize>,
+    /// The tries that have heard `allowance_spent`.
+    unaffordable: BTreeSet<(usize, Share)>,
     /// The accounts that some box has shown to exist.
     existing: BTreeSet<usize>,
     /// The accounts that someone has set out to erase.
@@ -130,6 +132,7 @@ impl Watch {
             majority: plan.least_majority(),
             wrong: BTreeMap::new(),
             unrefused: BTreeMap::new(),
+            unaffordable: BTreeSet::new(),
             existing: BTreeSet::new(),
             erasable: BTreeSet::new(),
             refused: BTreeSet::new(),
@@ -372,6 +375,9 @@ impl World {
                 .unrefused
                 .entry((account, guess.share))
                 .and_modify(|copies| *copies -= 1);
+            if matches!(answer, Answer::AllowanceSpent) {
+                self.watch.unaffordable.insert((account, guess.share));
+            }
         }
         let changes = account >= FIRST_ACCOUNT;
         let left = match *answer {
@@ -389,7 +395,12 @@ impl World {
                 .unrefused
                 .get(&(account, share))
                 .is_some_and(|copies| *copies > 0);
-            unrefused
+            // The box answers by the first of the two entries, and a refill may come before the second.
+            let found_room = || {
+                self.watch.unaffordable.contains(&(account, share))
+                    && self.wiretap.was_resent(account, share)
+            };
+            (unrefused || found_room())
                 && !self.apps.is_dead(share, version)
                 && (changes || self.clients.calls[call].password != RIGHT)
         };

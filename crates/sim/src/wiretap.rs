@@ -108,6 +108,17 @@ impl Wiretap {
             });
     }
 
+    /// Whether one log has carried this try in two terms. A box sends a batch again if its leader is lost.
+    pub fn was_resent(&self, account: usize, share: Share) -> bool {
+        let mut proofs = self.proofs.values();
+        proofs.any(|it| {
+            let has_a_twin = |(log, at): &(usize, Position)| {
+                (it.carriers.iter()).any(|(other, there)| other == log && there.term != at.term)
+            };
+            (it.account, it.share) == (account, share) && it.carriers.iter().any(has_a_twin)
+        })
+    }
+
     pub fn is_locked(&self, account: usize) -> bool {
         self.locked.contains(&account)
     }
