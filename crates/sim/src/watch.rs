@@ -398,7 +398,7 @@ impl World {
             // The box answers by the first of the two entries, and a refill may come before the second.
             let found_room = || {
                 self.watch.unaffordable.contains(&(account, share))
-                    && self.wiretap.was_resent(account, share)
+                    && self.wiretap.wrong_when_resent.contains(&(account, share))
             };
             (unrefused || found_room())
                 && !self.apps.is_dead(share, version)

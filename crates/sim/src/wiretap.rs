@@ -51,6 +51,8 @@ pub struct Wiretap {
     /// The accounts for which some leader has appended a fence that closes them.
     pub closed: BTreeSet<[u8; 12]>,
     pub changes: BTreeSet<TryId>,
+    /// The tries that a lane found wrong in an entry which repeated one of an earlier term.
+    pub wrong_when_resent: BTreeSet<(usize, Share)>,
 }
 
 struct Followed {
@@ -84,6 +86,7 @@ impl Wiretap {
             typos,
             locked,
             closed: BTreeSet::new(),
+            wrong_when_resent: BTreeSet::new(),
             changes,
         }
     }
@@ -108,15 +111,21 @@ impl Wiretap {
             });
     }
 
-    /// Whether one log has carried this try in two terms. A box sends a batch again if its leader is lost.
-    pub fn was_resent(&self, account: usize, share: Share) -> bool {
-        let mut proofs = self.proofs.values();
-        proofs.any(|it| {
-            let has_a_twin = |(log, at): &(usize, Position)| {
-                (it.carriers.iter()).any(|(other, there)| other == log && there.term != at.term)
-            };
-            (it.account, it.share) == (account, share) && it.carriers.iter().any(has_a_twin)
-        })
+    /// A box sends a batch again if its leader is lost, so a log can have one attempt in two terms.
+    fn note_if_resent(&mut self, log: usize, index: u64, attempt: &[u8]) {
+        let proof = self.proof_in(attempt);
+        let here = || {
+            proof
+                .carriers
+                .iter()
+                .filter(|it| it.0 == log)
+                .map(|it| it.1)
+        };
+        let is_repeat = |later: Position| here().any(|it| it.index < index && it.term < later.term);
+        if here().filter(|it| it.index == index).any(is_repeat) {
+            let tried = (proof.account, proof.share);
+            self.wrong_when_resent.insert(tried);
+        }
     }
 
     pub fn is_locked(&self, account: usize) -> bool {
@@ -291,9 +300,10 @@ impl World {
             {
                 self.wiretap.followed[log] = ledger_digest.0;
                 self.bound.note_commit(log, ledger_digest.0, amendments);
-                found_wrong
-                    .iter()
-                    .try_for_each(|attempt| self.count_comparison(log, attempt))?;
+                for attempt in &found_wrong {
+                    self.count_comparison(log, attempt)?;
+                    self.wiretap.note_if_resent(log, ledger_digest.0, attempt);
+                }
                 for attempt in found_wrong.iter().chain(&found_right) {
                     self.wiretap
                         .check_not_locked(log, ledger_digest.0, attempt)?;
