@@ -22,6 +22,8 @@ A simulated box has one queue for all its disk jobs. A real one lends on threads
 | Every lender gets longer. | A dead one would hold up each fetch for that long. |
 | Give the simulator threads for loans. | That would be truer, but would only hide this. |
 
-**Cost.** A lender that was once late and then halts holds up a log's fetch for 9 s, where it was 0.8. A hostile host can do that whenever it is asked, and is then asked last.
+**Cost.** A lender that was once late and then halts holds up a log's fetch for 9 s, where it was 0.8.
+
+**Open, by an independent reading.** Any reply renews a lender's time, even one that nobody asked for. So a hostile host that sends junk every 8 s is never given up, and sound lenders go unasked. It could already do that with `Busy`. A cap on each request's whole wait would end it. There is no test.
 
 **Test.** `six_new_boxes_get_their_seats_though_their_lenders_answer_late`
