@@ -40,6 +40,15 @@ One gateway on one core, one box on seven, and lean phones, on an idle AMD EPYC.
 
 The program stands open in such a flood, so we suspect stalls of the host: in both worse runs the generator was 12 to 17 ms late, against 3. That is not shown.
 
+[Later runs](timing-two-syncs-and-vectors.md) repeated that flood, by turns. The generator dropped 141,000 to 148,000 calls in each, so only about half of the junk was sent. No recovery failed, and time ran out before a third run with the program.
+
+| | honest p99, ms | the generator's lag, p99 | in its worst second | the gateway's µs a try |
+|---|---|---|---|---|
+| without the program | 76; 74; 794 | 3.0; 2.9; 13.6 | 3; 3; 42 | 60; 60; 69 |
+| with it | 106; 89 | 10.4; 3.6 | 36; 28 | 61; 61 |
+
+The program was worse in both pairs, so in all four so far. But each worse run had a late generator, and one without the program had that too. These runs cannot tell the program's harm from the host's stalls.
+
 **A wrong guess.** The first version stopped refusing whenever a worker's inbox ran empty. Each stall then let the whole overload in for 30 ms, and it served 14,400 of 48,000. It now stays narrow, and only refills the room.
 
 ## Each mechanism, switched off
