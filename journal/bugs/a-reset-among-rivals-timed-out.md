@@ -54,6 +54,10 @@ Then 120 seeds that had not been looked at passed too. So did the scene itself, 
 **It came back** in 4 of the test's 200 seeds at `8e965a28`. The code of `afcb2554` passed those, and failed one of the next 300. Each time a reset lost to a change of password, and its second write then waited 3 s for lagging leaders to hand over.
 Our first guesses were wrong: without the new lane for worn accounts, the client's sooner probes and the wait before elections, three seeds still failed. A leader with a poor grade now hands over after 0.7 s, and not 1.5. All of 400 seeds then passed. The cost is a needless handover after some short stalls.
 
+**It came back again** in seed 81 of the 200, once quicker elections had changed the course of every seed. `435e13c6` passed all 200, with the same rule.
+The disks recovered while a loser waited for the winner's word. Three commits then seemed short, so it got its ticket 0.1 s before the word came. Writes were resting for a recovery, so its own began only after the leaders had begun to lag, and ended 0.4 s too late.
+A ticket gains nothing during a rest, so the wait is no longer cut short in one. If the winner's phone is gone, that costs the loser one trip to its phone. The test is `a_reset_that_has_lost_waits_for_the_winners_word_while_writes_rest`.
+
 **Still open.** `six_rival_changes_end_within_ten_commits` is expected to fail. On real processes with slow disks, four of six rivals ended `unknown`.
 
 **An attempt that failed.** Six rivals take 14 commits. We let every write follow the last one's settling, where now every other does. That gave 12, and would leave a recovery no moment at which the record is in force, so we took it back.

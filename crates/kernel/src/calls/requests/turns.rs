@@ -42,7 +42,11 @@ impl Scene<'_> {
             .max();
         let own_write = COMMITS_IN_A_WRITE * slowest.unwrap_or_default();
         let ticks = own_write.div_duration_f32(self.cx.tuning.tick) as u64 + 1;
-        (self.logs[self.account.home()].ledger.lines).limit_the_wait_for_word(self.account, ticks);
+        let lines = &mut self.logs[self.account.home()].ledger.lines;
+        // During a rest that write could not begin, and its ticket would only make the word useless.
+        if !lines.is_resting(self.account, write) {
+            lines.limit_the_wait_for_word(self.account, ticks);
+        }
         let (lines, head) = (&self.home().lines, &self.head);
         let turn = lines.turn(head, write);
         let next = head.in_force().ok();

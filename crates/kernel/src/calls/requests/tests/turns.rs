@@ -383,6 +383,19 @@ fn resets_that_lose_a_race_end_with_the_winner_and_write_nothing() {
 }
 
 #[test]
+fn a_reset_that_has_lost_waits_for_the_winners_word_while_writes_rest() {
+    let mut phones = Phones::new();
+    (1..=2).for_each(|phone| phones.reset(phone, 1, 7));
+    phones.run(1);
+    phones.recover(3, 1, false);
+    let heard = phones.run(REST_TICKS);
+    assert_eq!(heard, [(1, Ticket(2, false)), (3, Again)]);
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(2), [(1, Changed), (2, Changed)]);
+    assert_eq!(phones.records_written(), 2);
+}
+
+#[test]
 fn a_slow_winner_is_not_asked_for_its_word_by_a_reset_that_came_long_after_it() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
