@@ -933,6 +933,9 @@ fn the_largest_takeover_commits_and_the_fleet_serves_after_it_and_after_a_power_
         world.process(leader.into()).backlog = Some(Vec::new());
         followers.for_each(|it| world.resume(it));
         world.run_for(millis(250))?;
+        // A follower may have synced the first entry alone, so its last acknowledgement must be read first.
+        let unread = world.process(leader.into()).backlog.as_mut().unwrap();
+        unread.reverse();
         world.resume(leader.into());
         world.demand("the log is not taken over, with all its rows", |world| {
             world.wiretap.replay.takeover(log) == (false, 37_888)
