@@ -18,6 +18,7 @@ Json = dict[str, Any]
 BOXES = 5
 LOGS = 5
 PATIENCE_S = 90
+ALLOWANCE, WRITES, EXTRA_WRITES = 0, 2, 3
 
 
 def wait(what: str, holds: Callable[[], object], patience_s: int = PATIENCE_S) -> None:
@@ -131,6 +132,10 @@ class Fleet:
 
     def spent(self, budget: int, box: int = 0) -> int:
         return sum(log["spent"][budget] for log in self.logs(box))
+
+    def ever_charged(self, box: int) -> int:
+        """The wrong tries that lanes have held. Unlike the allowance that is spent, a refund does not lower it."""
+        return sum(log["spent"][ALLOWANCE] + log["refunds"] for log in self.logs(box))
 
     def sign(self, file: Path, *terms: object) -> None:
         self.run("order", "propose", "--dir", self.folder, "--out", file, *terms)

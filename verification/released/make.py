@@ -11,9 +11,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from fleet import BOXES, LOGS, Fleet, Json, wait
+from fleet import BOXES, EXTRA_WRITES, LOGS, WRITES, Fleet, Json, wait
 
-ALLOWANCE, WRITES, EXTRA_WRITES = 0, 2, 3
 WITH_TABLES, WITH_NEW_CHIP, BEHIND = (0, 1), 3, 4
 # At this distance there is time to cut the power between two commits of one call.
 FAR_MS = 600
@@ -120,17 +119,11 @@ class Story:
         fleet = self.fleet
         box = fleet.each("leader")[0]
         name = self.enroll_far_from(box)
-        seen = [fleet.spent(ALLOWANCE, box)]
-
-        def has_risen() -> bool:
-            """An earlier typo's refund may still be on its way."""
-            seen.append(fleet.spent(ALLOWANCE, box))
-            return seen[-1] > seen[-2]
-
+        before = fleet.ever_charged(box)
         guess = {"id": 0, "password": TYPO, "box": box, "site": box}
         line = json.dumps(self.request("recover", name) | guess)
         with fleet.begun("batch", "--dir", fleet.folder, stdin=line):
-            wait("the try is held", has_risen)
+            wait("the try is held", lambda: fleet.ever_charged(box) > before)
         self.accounts[name]["guesses_left"] -= 1
 
 
