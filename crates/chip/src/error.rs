@@ -53,8 +53,9 @@ pub enum ChipError {
     )]
     Cleared(PathBuf),
     #[error(
-        "the TPM unseals nothing for the measurement {0}: this is not a release that the custodians approve, or a \
-         box has already run since the machine booted. Boot an approved release"
+        "the TPM unseals nothing for the measurement {0}: this is not a release that the custodians approve, or the \
+         firmware has loaded a driver or an option ROM, or a box has already run since the machine booted. Boot an approved \
+         release, and nothing before it"
     )]
     NotApproved(Measurement),
     #[error("the custodians have retired this release, {0}; boot one that they approve")]

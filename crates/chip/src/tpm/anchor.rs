@@ -184,7 +184,7 @@ impl Anchor {
     /// A retired release that is kept running must get no new key either.
     pub fn unseals_for(&self) -> u32 {
         let serial = self.carried_out();
-        serial * u32::from(self.approved().approvals.cover(self.bus.running))
+        serial * u32::from(self.approved().approvals.cover(self.bus.running.release))
     }
 
     pub fn keyring(&self) -> Keyring {
@@ -347,7 +347,8 @@ impl Anchor {
             .iter()
             .try_for_each(|slot| tpm.remove(slot.number))?;
         let mut free = (0..SLOTS).filter(|number| slots.iter().all(|slot| slot.number != *number));
-        let releases = Vec::from_iter(approvals.releases.iter().map(|it| it.measurement));
+        let (registers, releases) = (self.bus.running.registers, approvals.releases.iter());
+        let releases = Vec::from_iter(releases.map(|it| registers.demand(it.measurement)));
         for &release in &releases {
             if !slots.iter().any(|slot| slot.is_for(release)) {
                 let slot = free.next().ok_or(ChipError::Disturbed("slots"))?;
@@ -359,10 +360,10 @@ impl Anchor {
         slots.sort_by_key(|slot| slot.is_for(self.bus.running));
         slots.iter().try_for_each(|slot| tpm.remove(slot.number))?;
         self.carried_out.store(serial, SeqCst);
-        if approvals.cover(self.bus.running) {
+        if approvals.cover(self.bus.running.release) {
             Ok(())
         } else {
-            Err(ChipError::Retired(self.bus.running))
+            Err(ChipError::Retired(self.bus.running.release))
         }
     }
 }

@@ -2,20 +2,14 @@
 
 use std::path::PathBuf;
 
-use hushvault_kernel::releases::{Approvals, Measurement};
+use hushvault_kernel::releases::Approvals;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Root;
+use super::boot::{Boot, Demand};
 use super::evidence::{Challenge, Opened, Quote};
 use crate::error::Result;
-
-/// The firmware itself extends this register with the program that it boots, so no other program can arrive at
-/// the same value. A register that only the operating system extends could be forged by another system.
-pub const PCR: u8 = 4;
-
-/// That register of the SHA-256 bank, as a `TPML_PCR_SELECTION`.
-pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
 
 /// Room for the new releases before the old are removed.
 pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
@@ -63,20 +57,19 @@ pub(super) struct RootSlot {
 }
 
 impl RootSlot {
-    pub fn is_for(&self, release: Measurement) -> bool {
-        self.policy == policy(release)
+    pub fn is_for(&self, release: Demand) -> bool {
+        self.policy == release.policy()
     }
 }
 
 pub(super) trait Tpm: Send {
     /// How often this process has written the non-volatile memory, which wears out.
     fn writes(&self) -> u64;
-    fn measurement(&mut self) -> Result<Measurement>;
-    /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
-    fn cap(&mut self, running: Measurement) -> Result<()>;
+    fn boot(&mut self) -> Result<Boot>;
+    /// Extends PCR 4, so that until the next boot nobody can unseal the root or quote the release.
+    fn cap(&mut self, boot: Boot) -> Result<()>;
     /// Only this release can compute it, only on this TPM, and only until the TPM is cleared.
-    fn secret_of_release(&mut self, running: Measurement, salt: u64)
-    -> Result<Zeroizing<[u8; 32]>>;
+    fn secret_of_release(&mut self, running: Demand, salt: u64) -> Result<Zeroizing<[u8; 32]>>;
 
     /// Makes the counter if it is missing. A new one starts above every counter that this TPM ever had.
     fn counter(&mut self) -> Result<u64>;
@@ -84,8 +77,8 @@ pub(super) trait Tpm: Send {
     fn increment(&mut self) -> Result<u64>;
 
     fn slots(&mut self) -> Result<Vec<RootSlot>>;
-    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<()>;
-    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root>;
+    fn seal(&mut self, slot: u8, release: Demand, root: &Root) -> Result<()>;
+    fn unseal(&mut self, slot: u8, running: Demand) -> Result<Root>;
     fn remove(&mut self, slot: u8) -> Result<()>;
 
     /// `None` unless that place exists, was written, and was made with this key.
@@ -101,7 +94,7 @@ pub(super) trait Tpm: Send {
     /// read what we send or answer it. Call it before anything that is secret.
     fn endorse(&mut self) -> Result<Vec<u8>>;
     fn endorsement_certificate(&mut self) -> Result<Vec<u8>>;
-    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote>;
+    fn quote(&mut self, running: Demand, about: &[u8; 32]) -> Result<Quote>;
     fn activate(&mut self, challenge: &Challenge) -> Result<Opened>;
 }
 
@@ -113,19 +106,4 @@ pub(super) fn connect(_: &str) -> Result<Box<dyn Tpm>> {
 pub(super) fn sha256(parts: &[&[u8]]) -> [u8; 32] {
     let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts.concat());
     digest.as_ref().try_into().expect("SHA-256 gives 32 bytes")
-}
-
-/// What a register holds after it is extended with the digest of `event`. It starts as zeros.
-pub fn extended(register: Measurement, event: &[u8]) -> Measurement {
-    Measurement(sha256(&[&register.0, &sha256(&[event])]))
-}
-
-/// The digest of a policy that has one step, `TPM2_PolicyPCR` (TPM 2.0 Library, part 3, section 23.7).
-pub(super) fn policy(release: Measurement) -> [u8; 32] {
-    sha256(&[
-        &[0; 32],
-        &0x17f_u32.to_be_bytes(),
-        &SELECTION,
-        &sha256(&[&release.0]),
-    ])
 }

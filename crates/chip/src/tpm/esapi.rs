@@ -30,7 +30,8 @@ use tss_esapi::{Context, Error};
 use zeroize::Zeroizing;
 
 use super::Root;
-use super::bus::{PCR, RootSlot, SLOTS, Tpm, extended, policy, sha256};
+use super::boot::{Boot, DRIVERS_PCR, Demand, PCR, extended};
+use super::bus::{RootSlot, SLOTS, Tpm, sha256};
 use super::evidence::{ATTESTATION_KEY, AttestationKey, Challenge, Opened, Quote};
 use crate::error::{ChipError, Result};
 
@@ -169,9 +170,12 @@ impl Esapi {
     }
 
     /// Runs one command as the running release, with its answer encrypted.
-    fn as_release<T>(&mut self, running: Measurement, command: impl Command<T>) -> Result<T> {
+    fn as_release<T>(&mut self, running: Demand, command: impl Command<T>) -> Result<T> {
         let (private, session) = (self.private()?, self.start(SessionType::Policy, None)?);
-        let (value, register) = (digest(sha256(&[&running.0]))?, register()?);
+        let (value, register) = (
+            digest(running.digest())?,
+            registers(running.registers.numbers())?,
+        );
         self.plainly(|tpm| tpm.policy_pcr(session.try_into()?, value.clone(), register.clone()))?;
         let answer = self.under((Some(session), private), command)?;
         self.flush(SessionHandle::from(session)).map(|()| answer)
@@ -279,20 +283,26 @@ impl Tpm for Esapi {
         self.writes
     }
 
-    fn measurement(&mut self) -> Result<Measurement> {
-        let register = register()?;
-        let (_, _, values) = self.plainly(|tpm| tpm.pcr_read(register.clone()))?;
-        exactly(values.value().first().ok_or_else(garbled)?).map(Measurement)
+    fn boot(&mut self) -> Result<Boot> {
+        let both = registers(&[DRIVERS_PCR, PCR])?;
+        let (_, _, values) = self.plainly(|tpm| tpm.pcr_read(both.clone()))?;
+        let [drivers, program] = values.value() else {
+            return Err(garbled());
+        };
+        Ok(Boot {
+            drivers: Measurement(exactly(drivers)?),
+            program: Measurement(exactly(program)?),
+        })
     }
 
-    fn cap(&mut self, running: Measurement) -> Result<()> {
+    fn cap(&mut self, boot: Boot) -> Result<()> {
         let mut event = DigestValues::new();
         event.set(Sha256, digest(sha256(&[CAP]))?);
         self.by_password(|tpm| {
             tpm.pcr_extend(PcrHandle::try_from(u32::from(PCR))?, event.clone())
         })?;
         // Of two boxes that started at once, at most one sees this.
-        if self.measurement()? == extended(running, CAP) {
+        if self.boot()?.program == extended(boot.program, CAP) {
             Ok(())
         } else {
             Err(ChipError::Disturbed("register"))
@@ -300,11 +310,7 @@ impl Tpm for Esapi {
     }
 
     /// A primary key follows from the owner's seed and its whole template. This one's policy is the only way to use it.
-    fn secret_of_release(
-        &mut self,
-        running: Measurement,
-        salt: u64,
-    ) -> Result<Zeroizing<[u8; 32]>> {
+    fn secret_of_release(&mut self, running: Demand, salt: u64) -> Result<Zeroizing<[u8; 32]>> {
         let fixed = ObjectAttributesBuilder::new()
             .with_fixed_tpm(true)
             .with_fixed_parent(true)
@@ -317,7 +323,7 @@ impl Tpm for Esapi {
             .with_public_algorithm(PublicAlgorithm::KeyedHash)
             .with_name_hashing_algorithm(Sha256)
             .with_object_attributes(signing.build()?)
-            .with_auth_policy(digest(policy(running))?)
+            .with_auth_policy(digest(running.policy())?)
             .with_keyed_hash_parameters(PublicKeyedHashParameters::new(
                 KeyedHashScheme::HMAC_SHA_256,
             ))
@@ -353,7 +359,7 @@ impl Tpm for Esapi {
         numbers.into_iter().map(describe).collect()
     }
 
-    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<()> {
+    fn seal(&mut self, slot: u8, release: Demand, root: &Root) -> Result<()> {
         let by_policy_alone = attributes()
             .with_policy_read(true)
             .with_owner_write(true)
@@ -362,13 +368,13 @@ impl Tpm for Esapi {
             FIRST_SLOT + u32::from(slot),
             by_policy_alone.build()?,
             32,
-            &policy(release),
+            &release.policy(),
             None,
         )?;
         self.writing(|tpm| tpm.nv_write(NvAuth::Owner, index, root.expose()[..].try_into()?, 0))
     }
 
-    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root> {
+    fn unseal(&mut self, slot: u8, running: Demand) -> Result<Root> {
         let index = self.handle(FIRST_SLOT + u32::from(slot))?;
         exactly(&self.as_release(running, |tpm| {
             tpm.nv_read(NvAuth::NvIndex(index), index, 32, 0)
@@ -465,11 +471,11 @@ impl Tpm for Esapi {
         Ok(der)
     }
 
-    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote> {
+    fn quote(&mut self, running: Demand, about: &[u8; 32]) -> Result<Quote> {
         let template = Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?;
         let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
         self.attestation = Some(key);
-        let register = register()?;
+        let register = registers(running.registers.numbers())?;
         let (attest, signature) = self.by_password(|tpm| {
             tpm.quote(
                 key,
@@ -524,9 +530,10 @@ fn attributes() -> NvIndexAttributesBuilder {
     NvIndexAttributesBuilder::new().with_no_da(true)
 }
 
-fn register() -> Result<PcrSelectionList> {
+fn registers(numbers: &[u8]) -> Result<PcrSelectionList> {
+    let slots = numbers.iter().map(|it| PcrSlot::try_from(1_u32 << it));
     Ok(PcrSelectionList::builder()
-        .with_selection(Sha256, &[PcrSlot::try_from(1_u32 << PCR)?])
+        .with_selection(Sha256, &slots.collect::<tss_esapi::Result<Vec<_>>>()?)
         .build()?)
 }
 

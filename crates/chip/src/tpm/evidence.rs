@@ -29,7 +29,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 
-use super::bus::{SELECTION, Tpm, TpmConfig, sha256};
+use super::boot::Registers;
+use super::bus::{Tpm, TpmConfig, sha256};
 use crate::error::{ChipError, Result};
 use crate::files::read_plain;
 
@@ -184,7 +185,10 @@ impl Evidence {
         let rest = rest.get(u16::from_be_bytes(*signer).into()..)?;
         let rest = rest.strip_prefix(&sized(&subject(&self.identity, &self.witness))[..])?;
         // After the TPM's clock and the version of its firmware come the registers, and nothing else.
-        (*rest.get(17 + 8..)? == [&SELECTION[..], &sized(&sha256(&[&self.measurement.0]))].concat())
+        let quoted = rest.get(17 + 8..)?;
+        let mut readings = Registers::ALL.iter().map(|it| it.demand(self.measurement));
+        readings
+            .any(|it| *quoted == [&it.selection()[..], &sized(&it.digest())].concat())
             .then_some(())
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! | where | what | start reading at |
 //! |---|---|---|
+//! | the TPM's registers | what has booted | `boot` |
 //! | the TPM | the *root*, a key that only an approved release can read; the era; the approvals; a counter | `anchor` |
 //! | the file `chip` | the device's keys and the membership, encrypted under the root | here |
 //! | the file `chip.marks` | the marks, authenticated under the root and tied to the counter | `../marks.rs` |
@@ -12,6 +13,7 @@
 //! derives its identity anew at each boot, proves that to others (`evidence`), and makes its root as it joins.
 
 mod anchor;
+mod boot;
 mod bus;
 #[cfg(feature = "tpm")]
 mod esapi;
@@ -35,10 +37,12 @@ use tokio::task::spawn_blocking;
 use zeroize::Zeroizing;
 
 pub use self::anchor::Anchor;
+pub use self::boot::{Boot, DRIVERS_PCR, PCR, extended};
+use self::boot::{Demand, Registers};
 use self::bus::Tpm;
 #[cfg(not(feature = "tpm"))]
 use self::bus::connect;
-pub use self::bus::{DEVICE, PCR, TpmConfig, extended, the_hosts_own};
+pub use self::bus::{DEVICE, TpmConfig, the_hosts_own};
 #[cfg(feature = "tpm")]
 use self::esapi::connect;
 use self::evidence::{Answer, Challenge, Claim, Evidence};
@@ -82,7 +86,7 @@ struct Stored {
 struct Bus {
     tpm: Mutex<Box<dyn Tpm>>,
     /// The release that has booted.
-    running: Measurement,
+    running: Demand,
     /// Of the file `chip`.
     path: PathBuf,
     /// The keeper's program, and its way to the TPM.
@@ -103,9 +107,10 @@ impl HeldChip {
     /// `keeper` is a box's program, which is given a key to the marks.
     pub fn on_tpm(path: &Path, config: &TpmConfig, keeper: &Path) -> Result<Self> {
         let mut tpm = connect(&config.connection)?;
-        let running = tpm.measurement()?;
-        let found = look(&mut *tpm, path, config, running);
-        tpm.cap(running)?;
+        let boot = tpm.boot()?;
+        let found = look(&mut *tpm, path, config, boot);
+        tpm.cap(boot)?;
+        let (running, found) = found?;
         let bus = Arc::new(Bus {
             tpm: tpm.into(),
             running,
@@ -118,7 +123,7 @@ impl HeldChip {
             evidence: None,
             anchor: OnceLock::new(),
         };
-        let (device, membership) = match found? {
+        let (device, membership) = match found {
             Found::Blank(evidence, key, witness) => {
                 handle.evidence = Some((*evidence, witness));
                 // TLS between boxes wants a certificate from a common root. No factory vouches for these keys, so
@@ -163,7 +168,7 @@ impl TpmHandle {
 
     /// Of the running release.
     pub fn measurement(&self) -> Measurement {
-        self.bus.running
+        self.bus.running.release
     }
 
     /// The chip must have joined a fleet.
@@ -227,15 +232,19 @@ enum Found {
     Member(Root),
 }
 
-/// All that needs the release's measurement to be in the TPM's register.
-fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement) -> Result<Found> {
+/// All that needs the release's measurement to be in the TPM's registers.
+fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, boot: Boot) -> Result<(Demand, Found)> {
     let mut slots = tpm.slots()?;
     slots.retain(|slot| slot.written);
     if !slots.is_empty() {
-        let ours = slots.iter().find(|slot| slot.is_for(running));
-        let ours = ours.ok_or(ChipError::NotApproved(running))?;
-        return Ok(Found::Member(tpm.unseal(ours.number, running)?));
+        for running in Registers::ALL.map(|it| boot.read_as(it)) {
+            if let Some(ours) = slots.iter().find(|slot| slot.is_for(running)) {
+                return Ok((running, Found::Member(tpm.unseal(ours.number, running)?)));
+            }
+        }
+        return Err(ChipError::NotApproved(boot.measurement()));
     }
+    let running = boot.for_a_blank_chip();
     let certificates = evidence::endorsement(tpm, config)?;
     // Joining advances the counter, which never goes back. So an operator who wipes a member's slots gets a new
     // identity with no seat, and not the old one with blank marks.
@@ -249,11 +258,11 @@ fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement
     let evidence = Evidence {
         identity,
         witness: witness.public(),
-        measurement: running,
+        measurement: running.release,
         certificates,
-        quote: tpm.quote(&evidence::subject(&identity, &witness.public()))?,
+        quote: tpm.quote(running, &evidence::subject(&identity, &witness.public()))?,
     };
-    Ok(Found::Blank(evidence.into(), key, witness))
+    Ok((running, Found::Blank(evidence.into(), key, witness)))
 }
 
 impl Stored {

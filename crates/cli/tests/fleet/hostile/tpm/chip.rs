@@ -1,5 +1,6 @@
 //! One chip on a workbench, with no box around it.
 
+mod drivers;
 mod host;
 mod keyring;
 mod last_write;

@@ -109,6 +109,7 @@ fn gives_its_root(emulator: &Emulator) -> bool {
                 "-C p".into(),
                 format!("-C {slot}"),
                 format!("-C {slot} -P pcr:sha256:4"),
+                format!("-C {slot} -P pcr:sha256:2,4"),
             ];
             ways.iter().any(|way| {
                 tool(emulator, &format!("nvread {slot} -s 32 {way}"))
