@@ -322,6 +322,23 @@ tests:
       - {expr: *firing, eval_time: 49h, exp_samples: []}
       - {expr: *firing, eval_time: 51h, exp_samples: [{labels: '{alertname="RotationStalled"}', value: 1}]}
 
+  - name: a disk, its inodes and memory run low in turn, and a file system with no count of inodes raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_disk_bytes{instance="a"}', values: 100x80}
+      - {series: 'hushvault_disk_free_bytes{instance="a"}', values: 21x19 19x19 50x40}
+      - {series: 'hushvault_disk_inodes{instance="a"}', values: 100x80}
+      - {series: 'hushvault_disk_free_inodes{instance="a"}', values: 21x39 19x19 50x20}
+      - {series: 'hushvault_disk_inodes{instance="b"}', values: 0x80}
+      - {series: 'hushvault_disk_free_inodes{instance="b"}', values: 0x80}
+      - {series: 'hushvault_memory_bytes{instance="a"}', values: 100x80}
+      - {series: 'hushvault_memory_free_bytes{instance="a"}', values: 11x59 9x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 19m, exp_samples: []}
+      - {expr: *firing, eval_time: 35m, exp_samples: [{labels: '{alertname="DiskFilling"}', value: 1}]}
+      - {expr: *firing, eval_time: 55m, exp_samples: [{labels: '{alertname="InodesRunningOut"}', value: 1}]}
+      - {expr: *firing, eval_time: 70m, exp_samples: [{labels: '{alertname="MemoryRunningOut"}', value: 1}]}
+
   - name: probes that grow slow
     interval: 1m
     input_series:

@@ -163,6 +163,31 @@ groups:
           summary: A sync on one of a box's volumes takes over 5 ms, and a call waits for three.
           runbook: docs/runbook.md#slow-syncs
 
+      # Every box holds the same records, so their disks fill together.
+      - alert: DiskFilling
+        expr: hushvault_disk_free_bytes / hushvault_disk_bytes < 0.2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Under a fifth of a box's disk is free. On a full one it stops taking calls.
+          runbook: docs/runbook.md#running-out-of-room
+
+      - alert: InodesRunningOut
+        expr: hushvault_disk_free_inodes / hushvault_disk_inodes < 0.2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A box's disk has used four fifths of its inodes. With none left, it is as good as full.
+          runbook: docs/runbook.md#running-out-of-room
+
+      - alert: MemoryRunningOut
+        expr: hushvault_memory_free_bytes / hushvault_memory_bytes < 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Under a tenth of a host's memory is left. A box that Linux kills loses its vote.
+          runbook: docs/runbook.md#running-out-of-room
+
       - alert: RestartGettingSlow
         expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 3e9
         labels: {severity: ticket}

@@ -296,6 +296,27 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 24] = [
     ),
 ];
 
+/// A host on the boot image can run no other exporter.
+fn room(disk: &Path) -> Vec<(&'static str, &'static str, u64)> {
+    let mut room = Vec::new();
+    if let Ok(disk) = rustix::fs::statvfs(disk) {
+        let [all, free] = [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
+        room.extend([
+            ("disk_bytes", "The disk's size", all),
+            ("disk_free_bytes", "Room left on the disk", free),
+            ("disk_inodes", "Files that the disk can hold", disk.f_files),
+            ("disk_free_inodes", "Files that still fit", disk.f_favail),
+        ]);
+    }
+    if let Some([all, free]) = crate::process::machine_memory() {
+        room.extend([
+            ("memory_bytes", "The machine's memory", all),
+            ("memory_free_bytes", "Memory that is free, or a cache", free),
+        ]);
+    }
+    room
+}
+
 fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     let mut registry = Registry::with_prefix("hushvault");
     let mut gauge = |name, help, value: i64| add::<Gauge>(&mut registry, name, help).set(value);
@@ -319,8 +340,8 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
         "The vector code has disagreed with the curve library",
         (curves() == Curves::FellBack).into(),
     );
-    if let Some(free) = crate::disk::free_bytes(disk) {
-        gauge("disk_free_bytes", "Room left on the disk", free as i64);
+    for (name, help, amount) in room(disk) {
+        gauge(name, help, amount.try_into().unwrap_or(i64::MAX));
     }
     let Some(status) = status else {
         return registry;
@@ -430,6 +451,19 @@ fn keep<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metr
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_alerts_on_disk_and_memory_have_their_series() {
+        let text = Metrics::new(".".as_ref()).render(None, &[]);
+        let alerts = include_str!("../../../deploy/monitoring/alerts.yml");
+        let of_room =
+            |it: &&str| it.starts_with("hushvault_disk_") || it.starts_with("hushvault_memory_");
+        let names = Vec::from_iter(alerts.split_whitespace().filter(of_room));
+        assert_eq!(names.len(), 6);
+        for name in names {
+            assert!(text.contains(&format!("\n{name} ")), "{name}");
+        }
+    }
 
     #[test]
     fn the_refusals_of_every_rank_start_at_zero() {

@@ -21,6 +21,16 @@ pub fn thread_cpu_time() -> Duration {
     time.try_into().unwrap_or_default()
 }
 
+/// In bytes: all of it, and what programs could still get without swapping.
+pub fn machine_memory() -> Option<[u64; 2]> {
+    let text = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let bytes = |name| {
+        let kib = text.split_once(name)?.1.split_whitespace().next()?;
+        kib.parse::<u64>().ok()?.checked_mul(1024)
+    };
+    Some([bytes("MemTotal:")?, bytes("MemAvailable:")?])
+}
+
 /// What a process has used, by the operating system's count.
 pub struct ProcessUsage {
     pub cpu: Duration,
