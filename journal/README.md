@@ -79,7 +79,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Two syncs, with three blocks of marks](two-syncs.md): an intent beside the journal, and a start that syncs its files at once
 - [A chip made of a TPM](tpm-chip.md), and approved releases
 - [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded
-- [A boot image with no way in](boot-image.md): why Linux is built from source, the disk, and the operator's channel
+- [A boot image with no way in](boot-image.md): why Linux is built from source, the disk, the operator's channel, and attesting many chips
 - [The TPM chip, attacked](tpm-attacked.md): a replayed quote, a false founder, and marks that never grow old
 - [Bounding a rollback on TPMs](bounding-a-rollback.md) to 25 minutes, and keeping retired custodians out of office
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own

@@ -19,7 +19,7 @@ Only the last was built; the others lost by reading. It costs 16 minutes of CPU 
 
 `CMDLINE_OVERRIDE` alone leaves the entry's options in memory for early code to read, and x86 has no way to refuse a second initramfs but `noinitrd` in the stub. So `linux.patch` changes three lines: the stub sees no options, and `INITRAMFS_FORCE` may be set. Each hole is then closed twice. Without the patch and those settings, both of the emulator's cases failed: Linux took the entry's initrd, and ran the program that its command line named.
 
-**What no image can do** is stop code that runs before it and is recorded elsewhere. We tried a `Driver####` entry, and [it ran under the approved measurement](bugs/drivers-are-not-in-pcr-4.md). We had guessed that OVMF's built-in shell would go unrecorded too, but it changes PCR 4.
+**What no image can do** is stop code that runs before it and is recorded elsewhere. We tried a `Driver####` entry, and it ran under the approved measurement, so [that now covers PCR 2 too](bugs/drivers-are-not-in-pcr-4.md). We had guessed that OVMF's built-in shell would go unrecorded too, but it changes PCR 4.
 
 Linux prints registers when it panics or stalls, and a slow drive can make it stall. So the init silences it before the box starts. Booting silently would have hidden why a machine does not boot.
 
@@ -47,6 +47,25 @@ It guards only availability. The operator may be the attacker, so safety comes f
 | **Noise NNpsk0, with a key for each host derived from the operator's key and the host's name** | Chosen. Both ends are proven with one line in `host.toml`. A stolen disk opens no other host, and a request that is led to another host fails. But operators share one key, and changing it takes a visit. |
 
 `configure` replaces the whole config, and not just the two lists, since a founded fleet must also add `fleet`. `stop` and `reboot` take one host, so that no slip closes the vault. The channel runs in the init, as root: a second process would need a third protocol to ask for the same six things.
+
+The channel cannot read a config back, so `hushvault config` edits the operator's copy and sends it whole. That command took over `list-boxes` and `gateway-keys`. The other scripts stay, for stand-ins and gateways, which have no channel.
+
+## Ceremonies
+
+Commands to found 45 boxes with five custodians, counted from the manual:
+
+| | before | now |
+|---|---|---|
+| keys and the config | 15 | 15 |
+| at each machine: two by an inspector, and two to write its disk | 180 | 180 |
+| attesting | 225 | 0 |
+| the charter, five signatures, and `found` five times | 11 | 11 |
+| opening, the first epoch and the statement | 12 | 12 |
+| all | 443 | 218 |
+
+Away from the machines that is 263 before, and 38 now for any number of boxes. `make charter` and `order sign --admins` each attest all chips at once.
+
+We wanted to put the evidence in the order's file, so that a custodian needs no network. That proves nothing: an endorsement key only decrypts, so without a fresh challenge anyone can pair a genuine certificate with a quote from a key of their own. We also rejected addresses in the file, which would let its author aim a custodian's machine. So `sign` attests only when it is given addresses, and warns otherwise. No promise rests on it, since members attest a chip again before they give it the secrets.
 
 ## What failed
 

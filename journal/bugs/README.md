@@ -279,6 +279,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A blank copy could link with its original by sending its proof back](reflected-proof.md)
 - [Silent callers kept a box from linking with other sites](silent-callers-keep-links-down.md)
 - [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*
+- [`fleet status` passed with no gateway, and called a slow fleet dead](status-misleads.md)
 - [A TPM believes its host](a-tpm-believes-its-host.md) \*
 - [A firmware's drivers are not in PCR 4](drivers-are-not-in-pcr-4.md) \*
 - [A hostile drive reaches Linux's ext4 code](a-drive-reaches-ext4.md) \*

@@ -3,46 +3,48 @@
 mod places;
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use hushvault_kernel::governance::PublicKey;
 use hushvault_link::dial::VACANT;
-use hushvault_link::handshake::GatewayId;
+use hushvault_link::handshake::{GatewayId, LinkKey};
+use hushvault_ops::files;
+use hushvault_ops::hosts::CHIP_FILE;
 use hushvault_protocol::text;
 use toml_edit::{Array, DocumentMut, Item, Value};
 
-use self::places::{Machine, Place, Server};
+use self::places::{Place, Server};
+use crate::hosts::{Channel, configure};
+use crate::machines::{self, GATEWAYS, HOSTS, Machine, or_all_hosts};
 use crate::make::custodian_key;
 
+const KEY_FILE: &str = "link-key";
 const GATEWAY_PORT: u16 = 7000;
 const PEER_PORT: u16 = 7001;
 
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    channel: Channel,
+    #[command(subcommand)]
+    command: Command,
+}
+
 #[derive(clap::Subcommand)]
-pub enum Command {
-    /// Add to `gateways`, in config.toml and on each box.
-    AddGateways {
-        /// The gateways' ids, separated by commas.
-        #[arg(long, required = true, value_delimiter = ',', value_parser = gateway_id)]
-        ids: Vec<GatewayId>,
-        boxes: Vec<Machine>,
-    },
-    /// Take an id out of `gateways`, in config.toml and on each box. It fails if none of them has it.
+enum Command {
+    /// Make NAME.link-key for each name in the file `gateways` that has none, and add all to `gateways`, in config.toml and on each box.
+    AddGateways { boxes: Vec<Machine> },
+    /// Take an id out of `gateways`, in config.toml and on each box, and remove its key's file. It fails if no config has it.
     RevokeGateway {
         #[arg(value_parser = gateway_id)]
         id: GatewayId,
         #[arg(required = true)]
         boxes: Vec<Machine>,
     },
-    /// Set `peers` in config.toml and on each box, and `boxes` in gateway.toml and on each gateway.
-    ListBoxes {
-        /// The boxes' machines, by seat, with - for a vacant one.
-        #[arg(required = true)]
-        boxes: Vec<Machine>,
-        /// One gateway's machine. Give it once for each.
-        #[arg(long = "gateway", value_name = "MACHINE")]
-        gateways: Vec<Machine>,
-    },
+    /// Give the addresses in the file `hosts` to config.toml, gateway.toml, each box, and each machine in the file `gateways`.
+    ListBoxes,
     /// Set `founders` in config.toml, which keeps strangers from spoiling a blank chip.
     Founders {
         /// The custodians' public keys, as for the charter.
@@ -51,29 +53,42 @@ pub enum Command {
     },
 }
 
-pub fn run(command: Command) -> Result<ExitCode> {
-    let mut round = Round::default();
+pub fn run(Args { channel, command }: Args) -> Result<ExitCode> {
+    let mut round = Round {
+        channel,
+        may_be_new: false,
+        has_changed_any: false,
+        missed: Vec::new(),
+    };
     match command {
-        Command::AddGateways { ids, boxes } => round.edit(Server::Box, &boxes, |config| {
-            let list = gateways_in(config)?;
-            for id in &ids {
-                if !list.iter().any(|it| is_id(it, id)) {
-                    list.insert(0, id.to_string());
+        Command::AddGateways { boxes } => {
+            let gateways = machines::read(GATEWAYS)?;
+            let ids: Vec<_> = gateways.iter().map(key_of).collect::<Result<_>>()?;
+            ensure!(!ids.is_empty(), "the file `gateways` lists no machine");
+            round.edit(Server::Box, &boxes, |config| {
+                let list = gateways_in(config)?;
+                for id in &ids {
+                    if !list.iter().any(|it| is_id(it, id)) {
+                        list.insert(0, id.to_string());
+                    }
                 }
-            }
-            Ok(())
-        }),
+                Ok(())
+            })?
+        }
         Command::RevokeGateway { id, boxes } => {
+            remove_key(id)?;
             round.edit(Server::Box, &boxes, |config| {
                 gateways_in(config)?.retain(|it| !is_id(it, &id));
                 Ok(())
-            });
+            })?;
             ensure!(
                 round.has_changed_any || !round.missed.is_empty(),
                 "no config lists {id}, so nothing was revoked. Unless it was revoked before, check the id"
             );
         }
-        Command::ListBoxes { boxes, gateways } => {
+        Command::ListBoxes => {
+            let (boxes, gateways) = (machines::read(HOSTS)?, machines::read(GATEWAYS)?);
+            ensure!(!boxes.is_empty(), "the file `hosts` lists no machine");
             let mut seen = BTreeSet::from([VACANT]);
             let mut names = boxes.iter().map(Machine::name);
             if let Some(twice) = names.find(|it| !seen.insert(it) && *it != VACANT) {
@@ -86,7 +101,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 (Server::Gateway, &gateways, "boxes", GATEWAY_PORT),
             ] {
                 let addresses = || boxes.iter().map(|it| it.address(port));
-                round.edit(server, machines, |config| set(config, field, addresses()));
+                round.edit(server, machines, |config| set(config, field, addresses()))?;
             }
         }
         Command::Founders { custodians } => round.edit(Server::Box, &[], |config| {
@@ -95,7 +110,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 "founders",
                 custodians.iter().map(|it| hex::encode(it.0)),
             )
-        }),
+        })?,
     }
     ensure!(
         round.missed.is_empty(),
@@ -105,9 +120,37 @@ pub fn run(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn key_of(gateway: &Machine) -> Result<GatewayId> {
+    let file = PathBuf::from(format!("{}.{KEY_FILE}", gateway.name()));
+    if !file.exists() {
+        files::create_secret(&file, &LinkKey::new(rand::random()))?;
+    }
+    let id = files::read::<LinkKey>(&file)?.id();
+    println!("{} {id}", gateway.name());
+    Ok(id)
+}
+
+/// Otherwise `add-gateways` would list it again.
+fn remove_key(id: GatewayId) -> Result<()> {
+    for file in std::fs::read_dir(".")? {
+        let file = file?.path();
+        let is_key = file.extension().is_some_and(|it| it == KEY_FILE);
+        if is_key && files::read::<LinkKey>(&file).is_ok_and(|it| it.id() == id) {
+            std::fs::remove_file(file)?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether this folder's config is for hosts with no login, which all get a copy of it.
+fn is_for_the_image() -> bool {
+    let config = hushvault_box::Config::load(Path::new(Server::Box.file()));
+    config.is_ok_and(|it| it.chip == Path::new(CHIP_FILE))
+}
+
 /// One machine's failure holds up no other.
-#[derive(Default)]
 struct Round {
+    channel: Channel,
     may_be_new: bool,
     has_changed_any: bool,
     missed: Vec<String>,
@@ -119,13 +162,25 @@ impl Round {
         server: Server,
         machines: &[Machine],
         change: impl Fn(&mut DocumentMut) -> Result<()>,
-    ) {
+    ) -> Result<()> {
+        if matches!(server, Server::Box) && !machines.is_empty() && is_for_the_image() {
+            for place in server.places(&[]) {
+                self.edit_one(&place, &change)?;
+            }
+            let (hosts, config) = (
+                or_all_hosts(machines.into())?,
+                configure(server.file().as_ref())?,
+            );
+            self.missed.extend(self.channel.tell(&hosts, &config)?);
+            return Ok(());
+        }
         for place in server.places(machines) {
             if let Err(error) = self.edit_one(&place, &change) {
                 eprintln!("{place}: {error:#}");
                 self.missed.push(place.to_string());
             }
         }
+        Ok(())
     }
 
     fn edit_one(

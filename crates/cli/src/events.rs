@@ -16,14 +16,15 @@ use hushvault_protocol::{AccountId, FleetId};
 #[derive(clap::Args)]
 pub struct Args {
     /// A local fleet's folder. Its custodians name its reader, if they have not yet.
-    #[arg(long, conflicts_with_all = ["admins", "fleet", "key"], required_unless_present = "admins", value_parser = crate::lab_folder)]
+    #[arg(long, conflicts_with_all = ["admins", "fleet", "key"], value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
     /// The admin addresses of some boxes, separated by commas. Any one will do, while it is up.
     #[arg(
         long,
         value_name = "ADDRESSES",
         value_delimiter = ',',
-        requires = "key"
+        requires = "key",
+        required_unless_present = "dir"
     )]
     admins: Vec<String>,
     /// Your own copy of the fleet file. Only that fleet is believed.
@@ -41,7 +42,7 @@ pub struct Args {
     /// Keep printing new events, with such lines.
     #[arg(long)]
     follow: bool,
-    /// Print no events, but the alias that stands for this name in them. It may be given many times.
+    /// Print no events, but the alias that stands for this name in them. It may be given many times, and needs a live box too.
     #[arg(long, value_name = "NAME", value_parser = name, conflicts_with_all = ["account", "after", "follow"])]
     alias_of: Vec<AccountId>,
     /// After a failure, keep trying for so long. To get past a gap while a listed box is down takes 20.

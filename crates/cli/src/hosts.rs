@@ -7,9 +7,19 @@ use anyhow::{Context, Result, ensure};
 use hushvault_ops::files;
 use hushvault_ops::hosts::{MAX_IMAGE, OperatorKey, PORT, Request, ask_all, is_whole_image};
 
+use crate::machines::{Machine, or_all_hosts};
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's key.
+    #[command(flatten)]
+    channel: Channel,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct Channel {
+    /// The operator's key to hosts on the boot image.
     #[arg(
         long,
         global = true,
@@ -20,8 +30,36 @@ pub struct Args {
     /// The port of `control` in each host.toml.
     #[arg(long, global = true, default_value_t = PORT)]
     port: u16,
-    #[command(subcommand)]
-    command: Command,
+}
+
+impl Channel {
+    pub fn key(&self) -> Result<OperatorKey> {
+        files::read(&self.key).context("give the operator's key with --key")
+    }
+
+    /// Asks all at once, and prints their answers. Returns those that failed.
+    pub fn tell(&self, hosts: &[Machine], request: &Request) -> Result<Vec<String>> {
+        let names = Vec::from_iter(hosts.iter().map(bare));
+        let mut missed = Vec::new();
+        for (host, answer) in names
+            .iter()
+            .zip(ask_all(&self.key()?, &names, self.port, request))
+        {
+            match answer {
+                Ok(text) => text.lines().for_each(|line| println!("{host}: {line}")),
+                Err(error) => {
+                    eprintln!("{host}: {error:#}");
+                    missed.push(host.clone());
+                }
+            }
+        }
+        Ok(missed)
+    }
+}
+
+/// An IPv6 address has the same key with its brackets and without.
+fn bare(host: &Machine) -> String {
+    host.name().trim_matches(['[', ']']).into()
 }
 
 #[derive(clap::Subcommand)]
@@ -48,7 +86,7 @@ enum Command {
     },
     /// Stop one box cleanly, and leave its host up. It loses its vote, and starts again only by a reboot.
     Stop(OneHost),
-    /// Stop one box cleanly, and reboot its host. Give this to `fleet restart`, which waits until it is safe.
+    /// Stop one box cleanly, and reboot its host. `fleet restart` does so only once it is safe.
     Reboot {
         /// First delete the box's data, though not its chip's files. Do so only while the vault serves.
         #[arg(long)]
@@ -60,34 +98,33 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Hosts {
-    /// The hosts' names or addresses, each spelt as it was for `key`.
-    #[arg(required = true, value_name = "HOST")]
-    hosts: Vec<String>,
+    /// The hosts' names or addresses, each spelt as it was for `key` [default: all in the file `hosts`]
+    #[arg(value_name = "HOST")]
+    hosts: Vec<Machine>,
 }
 
 /// Stopping a majority closes the vault, so no command stops several.
 #[derive(clap::Args)]
 struct OneHost {
     /// The name or address by which you reach the host.
-    host: String,
+    host: Machine,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let key =
-        || files::read::<OperatorKey>(&args.key).context("give the operator's key with --key");
+    let channel = args.channel;
     let (hosts, request) = match args.command {
         Command::NewKey => {
-            files::create_secret(&args.key, &OperatorKey::new(rand::random()))?;
+            files::create_secret(&channel.key, &OperatorKey::new(rand::random()))?;
             eprintln!(
                 "Wrote {}. Keep a copy: without it, each host needs a visit.",
-                args.key.display()
+                channel.key.display()
             );
             return Ok(ExitCode::SUCCESS);
         }
         Command::Key(it) => {
             println!(
                 "key = {}",
-                serde_json::to_string(&key()?.for_host(&it.host))?
+                serde_json::to_string(&channel.key()?.for_host(&bare(&it.host)))?
             );
             return Ok(ExitCode::SUCCESS);
         }
@@ -98,24 +135,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Stop(it) => (vec![it.host], Request::Stop),
         Command::Reboot { empty_disk, host } => (vec![host.host], Request::Reboot { empty_disk }),
     };
-    let mut ending = ExitCode::SUCCESS;
-    for (host, answer) in hosts
-        .iter()
-        .zip(ask_all(&key()?, &hosts, args.port, &request))
-    {
-        match answer {
-            Ok(text) => text.lines().for_each(|line| println!("{host}: {line}")),
-            Err(error) => {
-                eprintln!("{host}: {error:#}");
-                ending = ExitCode::FAILURE;
-            }
-        }
-    }
-    Ok(ending)
+    let missed = channel.tell(&or_all_hosts(hosts)?, &request)?;
+    Ok(match missed.is_empty() {
+        true => ExitCode::SUCCESS,
+        false => ExitCode::FAILURE,
+    })
 }
 
 /// A box keeps its old lists for as long as anything in its config is wrong, and does not start again.
-fn configure(path: &Path) -> Result<Request> {
+pub fn configure(path: &Path) -> Result<Request> {
     let text = files::read_text(path)?;
     let checked = hushvault_box::Config::parse(&text).map_err(anyhow::Error::msg);
     checked

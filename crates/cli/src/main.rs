@@ -17,6 +17,7 @@ mod help;
 mod hosts;
 #[cfg(feature = "lab")]
 mod lab;
+mod machines;
 mod make;
 mod operate;
 mod orders;
@@ -103,8 +104,7 @@ enum Command {
     #[command(subcommand)]
     Fleet(operate::Command),
     /// Change a list in the servers' configs, in this folder and on their machines.
-    #[command(subcommand)]
-    Config(config::Command),
+    Config(config::Args),
     /// Fetch the signed fleet file that the custodians last ordered, for gateways to serve to phones.
     FleetFile(orders::FleetFileArgs),
     /// Recover a test account through each site all the time, and serve the results to Prometheus.
@@ -140,7 +140,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Tpm(command) => tpm::run(command),
         Command::Reopen(args) => ceremony::reopen(args),
         Command::Fleet(command) => operate::run(command),
-        Command::Config(command) => config::run(command),
+        Command::Config(args) => config::run(args),
         Command::FleetFile(args) => orders::fleet_file(args),
         Command::Probe(args) => probe::run(args),
         Command::Completions { shell } => help::completions(Cli::command(), shell),

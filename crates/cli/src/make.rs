@@ -9,7 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use hushvault_client::machine::Fleet;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::governance::PublicKey;
+use hushvault_kernel::releases::TpmTerms;
+use hushvault_link::dial::is_address;
 use hushvault_link::handshake::LinkKey;
+use hushvault_ops::admin::Admin;
+use hushvault_ops::attest::attest_all;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::events::ReaderKey;
 use hushvault_ops::factory::Factory;
@@ -86,6 +90,7 @@ pub struct IssuerCopy {
 #[derive(clap::Args)]
 pub struct Charter {
     /// The identities of one site's chips, separated by commas. Give it once for each site.
+    /// On TPMs, give the boxes' admin addresses instead, and all are attested.
     #[arg(long = "site", value_name = "CHIPS", required = true)]
     sites: Vec<String>,
     /// The custodians' public keys, separated by commas.
@@ -257,9 +262,23 @@ fn pepper(file: &Path) -> Result<()> {
     Ok(())
 }
 
+#[tokio::main(flavor = "current_thread")]
+async fn attest_sites(sites: &[Vec<String>], terms: &TpmTerms) -> Result<Vec<Vec<PublicKey>>> {
+    let admins = Vec::from_iter(sites.concat().into_iter().map(Admin));
+    let mut chips = attest_all(&admins, terms).await?.into_iter();
+    let of_site = |site: &Vec<String>| chips.by_ref().take(site.len()).collect();
+    Ok(sites.iter().map(of_site).collect())
+}
+
 fn charter(args: Charter) -> Result<()> {
+    let (tpm, given) = (args.tpm.read()?, split_sites(&args.sites));
     let chips = |site: &String| site.split(',').map(chip_key).collect();
-    let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
+    let sites: Vec<Vec<PublicKey>> = match &tpm {
+        Some(terms) if given.concat().iter().all(|it| is_address(it)) => {
+            attest_sites(&given, terms)?
+        }
+        _ => args.sites.iter().map(chips).collect::<Result<_>>()?,
+    };
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
     let mut charter = ceremony::charter(
         &sites,
@@ -270,7 +289,7 @@ fn charter(args: Charter) -> Result<()> {
         args.pepper.made()?,
     )?;
     charter.production = !cfg!(feature = "lab");
-    charter.tpm = args.tpm.read()?;
+    charter.tpm = tpm;
     ensure!(
         charter.tpm.is_some() || args.stand_in_chips,
         "choose the chips for the life of the fleet.\n  \

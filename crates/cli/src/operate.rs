@@ -7,16 +7,26 @@ use std::process::{ExitCode, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use hushvault_client::Client;
+use hushvault_client::transport::System;
 #[cfg(feature = "lab")]
 use hushvault_lab::{folder::Folder, local};
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::files;
-use hushvault_ops::operate::{Operator, Restart, Restarted};
+use hushvault_ops::hosts::Request;
+use hushvault_ops::operate::{Operator, Restart, Restarted, Service, Standing};
 use hushvault_protocol::fleet::FleetFile;
+
+use crate::hosts::Channel;
+use crate::machines::{self, HOSTS};
+
+const ADMIN_PORT: u16 = 7002;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show each box's seat, lag and leadership, and how many more may be lost. Fails if the vault is closed, or two ledgers differ.
+    /// Show each box's seat, lag and leadership, how many more may be lost, the gateways, and the waits with their likely cause.
+    ///
+    /// It fails if the vault or every gateway does not serve, or two ledgers differ.
     Status {
         #[command(flatten)]
         boxes: Boxes,
@@ -35,10 +45,15 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Boxes {
     /// The fleet's folder.
-    #[arg(long, conflicts_with_all = ["admins", "fleet"], required_unless_present = "admins", value_parser = crate::lab_folder)]
+    #[arg(long, conflicts_with_all = ["admins", "fleet"], value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
-    /// Every box's admin address, by seat, separated by commas.
-    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+    /// Every box's admin address, by seat, separated by commas [default: port 7002 of each machine in the file `hosts`]
+    #[arg(
+        long,
+        value_name = "ADDRESSES",
+        value_delimiter = ',',
+        allow_hyphen_values = true
+    )]
     admins: Vec<String>,
     /// Your own copy of the fleet file. Only what that fleet has signed is believed.
     #[arg(long, default_value = "fleet.json")]
@@ -49,11 +64,16 @@ pub struct Boxes {
 pub struct RestartArgs {
     #[command(flatten)]
     boxes: Boxes,
-    /// A shell command that restarts the box in seat $SEAT, on $HOST. A fleet from `up` needs none.
-    #[arg(long, required_unless_present = "dir")]
+    /// A shell command that restarts the box in seat $SEAT, on $HOST. Without it, hosts on the boot image reboot.
+    #[arg(long)]
     command: Option<String>,
+    /// On the boot image: first delete each box's data, though not its chip's files.
+    #[arg(long, requires = "only", conflicts_with_all = ["command", "dir"])]
+    empty_disk: bool,
+    #[command(flatten)]
+    channel: Channel,
     /// The boxes' machines, by seat. It gives $HOST for an admin address on loopback, which is a tunnel's.
-    #[arg(long, value_name = "FILE", default_value = "hosts")]
+    #[arg(long, value_name = "FILE", default_value = HOSTS)]
     hosts: PathBuf,
     /// Restart only these seats, in this order.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
@@ -85,19 +105,42 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     }
 }
 
+#[derive(serde::Serialize)]
+struct Status<'a> {
+    #[serde(flatten)]
+    standing: &'a Standing,
+    #[serde(flatten)]
+    service: &'a Service,
+    causes: Vec<String>,
+}
+
 async fn status(boxes: &Boxes, json: bool, must_be_settled: bool) -> Result<ExitCode> {
-    let standing = boxes.meet().await?.look().await;
-    println!(
-        "{}",
-        if json {
-            serde_json::to_string(&standing)?
-        } else {
-            standing.to_string()
-        }
+    let operator = boxes.meet().await?;
+    let phone = Client::allowing_test_fleets(boxes.fleet_file()?, System)
+        .context("no phone could use the fleet file")?;
+    let (standing, service) = &mut tokio::join!(
+        operator.look_patiently(),
+        Service::watch(&phone, &operator.admins.ports)
     );
+    standing.slow = service.slow_seats();
+    let causes = service.causes();
+    if json {
+        let status = Status {
+            standing,
+            service,
+            causes,
+        };
+        println!("{}", serde_json::to_string(&status)?);
+    } else {
+        println!("{service}\n\n{standing}");
+        // Otherwise the last lines have said what comes first.
+        for cause in causes.iter().filter(|_| standing.serves) {
+            println!("Likely cause of waits or failures: {cause}.");
+        }
+    }
     let is_settled =
-        standing.changing.is_none() && standing.rotation.is_some_and(|it| it.is_over());
-    let is_sound = standing.serves && standing.differences.is_empty();
+        standing.changing.is_none() && standing.rotation.as_ref().is_some_and(|it| it.is_over());
+    let is_sound = standing.serves && service.reaches_phones() && standing.differences.is_empty();
     Ok(if is_sound && (is_settled || !must_be_settled) {
         ExitCode::SUCCESS
     } else {
@@ -106,6 +149,9 @@ async fn status(boxes: &Boxes, json: bool, must_be_settled: bool) -> Result<Exit
 }
 
 async fn restart(args: &RestartArgs) -> Result<ExitCode> {
+    if args.command.is_none() && args.boxes.dir.is_none() {
+        (args.channel.key()).context("give --command, unless the hosts boot the image")?;
+    }
     let operator = args.boxes.meet().await?;
     let listed = operator.admins.ports.len();
     ensure!(
@@ -159,7 +205,20 @@ impl Boxes {
         if let Some(dir) = &self.dir {
             return Folder::at(dir)?.admins();
         }
-        admins(&self.fleet, &self.admins)
+        if !self.admins.is_empty() {
+            return admins(&self.fleet, &self.admins);
+        }
+        let hosts = machines::read(HOSTS)
+            .context("give --admins or --dir, or list the machines in the file `hosts`")?;
+        admins(
+            &self.fleet,
+            &Vec::from_iter(hosts.iter().map(|it| it.address(ADMIN_PORT))),
+        )
+    }
+
+    fn fleet_file(&self) -> Result<FleetFile> {
+        let in_folder = self.dir.as_ref().map(|dir| dir.join("fleet.json"));
+        files::read_edited(in_folder.as_ref().unwrap_or(&self.fleet))
     }
 
     async fn meet(&self) -> Result<Operator> {
@@ -186,14 +245,13 @@ impl RestartArgs {
         if !is_loopback || self.boxes.dir.is_some() || !self.hosts.exists() {
             return Ok(host.into());
         }
-        let hosts = files::read_text(&self.hosts)?;
-        let hosts = Vec::from_iter(hosts.split_whitespace());
+        let hosts = machines::read(&self.hosts)?;
         ensure!(
-            hosts.len() == self.boxes.admins.len(),
+            hosts.len() == self.boxes.admins()?.ports.len(),
             "{} must name one machine for each admin address",
             self.hosts.display()
         );
-        Ok(hosts[seat].into())
+        Ok(hosts[seat].name().into())
     }
 
     async fn restart_box(&self, seat: usize, Admin(address): &Admin) -> Result<()> {
@@ -201,12 +259,22 @@ impl RestartArgs {
         if let (None, Some(dir)) = (&self.command, &self.boxes.dir) {
             return local::ask_restart(&Folder::at(dir)?, seat);
         }
-        let command = self.command.as_ref().context("give --command")?;
+        let host = self.host(seat, address)?;
+        let Some(command) = &self.command else {
+            let (channel, empty_disk) = (self.channel.clone(), self.empty_disk);
+            let reboot = move || channel.tell(&[host.parse()?], &Request::Reboot { empty_disk });
+            let missed = tokio::task::spawn_blocking(reboot).await??;
+            ensure!(
+                missed.is_empty(),
+                "box {seat} was not rebooted, so nothing more is"
+            );
+            return Ok(());
+        };
         let mut shell = tokio::process::Command::new("sh");
         shell
             .args(["-c", command])
             .env("SEAT", seat.to_string())
-            .env("HOST", self.host(seat, address)?)
+            .env("HOST", host)
             .stdin(Stdio::null());
         let ended = shell.status().await.context("cannot run sh")?;
         ensure!(

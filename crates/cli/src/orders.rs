@@ -42,7 +42,7 @@ pub enum OrderCommand {
     },
     /// Say in plain words what an order or a charter would do, and who has signed it. It needs no network.
     Inspect { file: PathBuf },
-    /// Show an order or a charter, ask, and add a custodian's signature to the file. It needs no network.
+    /// Show an order or a charter, ask, and add a custodian's signature to the file. Only --admins needs a network.
     Sign(Sign),
     /// Gather the signatures from copies of one order, and have the fleet carry it out.
     Submit {
@@ -64,6 +64,16 @@ pub struct Sign {
     /// The custodian's own copy of the fleet file. Only a charter needs none.
     #[arg(long)]
     fleet: Option<PathBuf>,
+    /// On TPMs: sign only if each new chip proves itself at one of these admin addresses, separated by commas.
+    // It gains that no seat goes to a chip which the boxes would refuse, which is nothing to measure. It is off because a
+    // custodian's machine may have no network. Give it wherever it has. See journal/boot-image.md.
+    #[arg(
+        long,
+        value_name = "ADDRESSES",
+        value_delimiter = ',',
+        allow_hyphen_values = true
+    )]
+    admins: Vec<String>,
     /// Sign only the order with this id, which `order inspect` prints first.
     #[arg(long)]
     id: Option<String>,
@@ -286,7 +296,7 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
         OrderCommand::Inspect { file } => {
             print!("{}", Words(&files::read::<OrderFile>(&file)?.review()?))
         }
-        OrderCommand::Sign(args) => sign(args)?,
+        OrderCommand::Sign(args) => sign(args).await?,
         OrderCommand::Submit { boxes, wait, files } => {
             let admins = boxes.admins()?;
             let (order, wait) = (gather(&files)?, wait.map(Duration::from_secs));
@@ -305,7 +315,7 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
 }
 
 /// The file is read once, so what is signed is what was shown, whatever its folder's owner does meanwhile.
-fn sign(args: Sign) -> Result<()> {
+async fn sign(args: Sign) -> Result<()> {
     let (held, mut order) = Held::read::<OrderFile>(&args.file)?;
     if let Some(fleet) = order.fleet() {
         let ours = args
@@ -328,6 +338,16 @@ fn sign(args: Sign) -> Result<()> {
         "this key is no custodian's, and the order does not appoint it; check --key"
     );
     print!("{}", Words(&review));
+    if let Some(new) = &review.new_chips {
+        let admins = Vec::from_iter(args.admins.into_iter().map(Admin));
+        if admins.is_empty() {
+            println!("Warning: no new chip was attested. To have that done, give --admins.");
+        } else {
+            new.attest(&admins).await.context("nothing was signed")?;
+            let count = new.chips.len();
+            println!("All {count} new chips have proved an approved release on a certified TPM.");
+        }
+    }
     ensure!(args.yes || agrees(&order)?, "nothing was signed");
     order.add(vec![(
         custodian.public_key(),

@@ -9,7 +9,7 @@ use hushvault_kernel::releases::{Approvals, Release, TpmTerms};
 #[cfg(feature = "lab")]
 use hushvault_lab::tpm::Emulator;
 use hushvault_ops::admin::Admin;
-use hushvault_ops::attest::{attest, endorsement, measure};
+use hushvault_ops::attest::{attest_all, endorsement, measure};
 use hushvault_ops::ceremony::KeyKind;
 use hushvault_ops::files;
 use hushvault_protocol::text::word;
@@ -18,12 +18,18 @@ use hushvault_protocol::text::word;
 pub enum Command {
     /// Print what the stand-in for measured boot records for a program. It needs no network.
     Measure { program: PathBuf },
-    /// Have a blank chip prove that it is an approved release on a genuine TPM. Prints its identity.
+    /// Have blank chips prove that each is an approved release on a genuine TPM. Prints their identities, one to a line.
     #[command(mut_arg("makers", |makers| makers.required(true)))]
     Attest {
-        /// The box's admin address.
-        #[arg(long)]
-        admin: String,
+        /// The boxes' admin addresses, separated by commas.
+        #[arg(
+            long,
+            alias = "admin",
+            value_name = "ADDRESSES",
+            required = true,
+            value_delimiter = ','
+        )]
+        admins: Vec<String>,
         #[command(flatten)]
         terms: Terms,
     },
@@ -89,10 +95,12 @@ fn read_makers(paths: &[PathBuf]) -> Result<Vec<String>> {
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Measure { program } => println!("{}", measure(&program)?),
-        Command::Attest { admin, terms } => {
+        Command::Attest { admins, terms } => {
             let terms = terms.read()?.context("name the TPM's maker")?;
-            let chip = attest(&Admin(admin), &terms).await?;
-            println!("{}", KeyKind::Chip.print(&chip.0));
+            let admins = Vec::from_iter(admins.into_iter().map(Admin));
+            for chip in attest_all(&admins, &terms).await? {
+                println!("{}", KeyKind::Chip.print(&chip.0));
+            }
         }
         Command::Endorsement {
             makers,

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub use channel::Channel;
 
 pub const PORT: u16 = 7003;
+/// What a config for the image must have as `chip`.
+pub const CHIP_FILE: &str = "/data/chip/chip";
 /// A boot partition holds three: the next, the current and the one before.
 pub const MAX_IMAGE: usize = 40 << 20;
 

@@ -5,7 +5,7 @@ use std::io::{Read, read_to_string};
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
-use hushvault_control::HostKey;
+use hushvault_control::{CHIP_FILE, HostKey};
 use serde::Deserialize;
 
 use crate::volume;
@@ -54,7 +54,7 @@ impl Settings {
 pub fn check_config(text: &str) -> Result<()> {
     ensure!(text.len() <= MAX_FILE, "the config is over 1 MiB");
     let config: toml::Table = text.parse().context("the config is not TOML")?;
-    for (field, path) in [("chip", "/data/chip/chip"), ("disk", volume::DISK)] {
+    for (field, path) in [("chip", CHIP_FILE), ("disk", volume::DISK)] {
         let is_right = config.get(field).and_then(toml::Value::as_str) == Some(path);
         ensure!(
             is_right,

@@ -26,6 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A long answer may take as long as it needs at this rate, but must not stand still for `STANDSTILL`.
 const SLOWEST_BYTES_PER_S: u32 = 16_000;
 const STANDSTILL: Duration = Duration::from_secs(5);
+const CEREMONY_PATIENCE: Duration = Duration::from_secs(60);
 const GLANCE: Duration = Duration::from_millis(200);
 const MAX_ANSWER: u64 = 4 << 20;
 /// How many characters of a refusal are shown to a person.
@@ -265,6 +266,24 @@ impl Admin {
         self.ask("/report", question).await
     }
 
+    /// Asks until the box gives an answer or a refusal, for a minute at most. It may be starting, or its TPM busy.
+    pub(crate) async fn patiently<T>(
+        &self,
+        ask: impl AsyncFn(&Self) -> Result<T, AdminError>,
+    ) -> Result<T, AdminError> {
+        let deadline = Instant::now() + CEREMONY_PATIENCE;
+        loop {
+            match ask(self).await {
+                Err(AdminError::Down(_) | AdminError::Silent | AdminError::Starting(_))
+                    if Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(GLANCE / 4).await
+                }
+                answer => return answer,
+            }
+        }
+    }
+
     pub(crate) async fn ask<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -353,7 +372,7 @@ impl Admin {
 }
 
 /// A host must not get to draw on the operator's terminal.
-fn printable(reason: &str) -> String {
+pub(crate) fn printable(reason: &str) -> String {
     reason
         .trim()
         .chars()

@@ -1,19 +1,19 @@
 //! How custodians learn a TPM chip's identity, and inspectors its endorsement key, without believing its host.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use hushvault_chip::tpm::evidence::{Claim, Evidence, endorsement_key, inspect};
 use hushvault_chip::tpm::{TpmConfig, extended};
+use hushvault_kernel::Seat;
 use hushvault_kernel::governance::PublicKey;
 use hushvault_kernel::releases::{Measurement, TpmTerms};
 
-use crate::admin::{Admin, AdminError};
-
-/// For a TPM that is busy. Its box uses it too, most of all just after the founding, and lets no challenge queue.
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::admin::Admin;
 
 /// The identity of the blank chip behind this port, if only an approved release on a genuine TPM has its key.
 ///
@@ -23,6 +23,66 @@ pub async fn attest(admin: &Admin, terms: &TpmTerms) -> Result<PublicKey> {
     prove(admin, terms, Claim::Blank).await
 }
 
+/// The same for many at once, in their order. The error names every box that failed.
+pub async fn attest_all(admins: &[Admin], terms: &TpmTerms) -> Result<Vec<PublicKey>> {
+    let (mut chips, mut failures) = (Vec::new(), Vec::new());
+    let answers = join_all(admins.iter().map(|it| attest(it, terms))).await;
+    for (Admin(address), answer) in admins.iter().zip(answers) {
+        match answer {
+            Ok(chip) if chips.contains(&chip) => {
+                failures.push(format!("{address}: an earlier address leads to its chip"))
+            }
+            Ok(chip) => chips.push(chip),
+            Err(error) => failures.push(format!("{address}: {error:#}")),
+        }
+    }
+    ensure!(failures.is_empty(), failures.join("\n"));
+    Ok(chips)
+}
+
+/// The chips to which a charter or an order on TPMs gives the fleet's secrets, and what they must prove.
+pub struct NewChips {
+    pub terms: TpmTerms,
+    pub chips: Vec<(Seat, PublicKey)>,
+}
+
+impl NewChips {
+    /// Fails unless each proves itself at one of these addresses, which may also lead to other boxes.
+    ///
+    /// Evidence in the order's file would show nothing: only a fresh challenge ties a quote to a certified TPM.
+    pub async fn attest(&self, admins: &[Admin]) -> Result<()> {
+        let asked = admins.iter().enumerate();
+        let mut answers = FuturesUnordered::from_iter(
+            asked.map(async |(at, it)| (at, attest(it, &self.terms).await)),
+        );
+        let (mut unproven, mut failures) = (self.chips.clone(), Vec::new());
+        while !unproven.is_empty()
+            && let Some((at, answer)) = answers.next().await
+        {
+            let why = match answer {
+                Ok(chip) => {
+                    unproven.retain(|it| it.1 != chip);
+                    "it has another chip".into()
+                }
+                Err(error) => format!("{error:#}"),
+            };
+            failures.push((at, why));
+        }
+        let complaint = |(seat, _): &(Seat, PublicKey)| {
+            let own = |at: usize| at == usize::from(*seat) || admins.len() == 1;
+            let failure = failures.iter().find(|(at, _)| own(*at));
+            let why = failure.map(|(at, why)| format!(" At {}, {why}.", admins[*at].0));
+            let why = why.unwrap_or_default();
+            format!("the chip for seat {seat} has not proved itself.{why}")
+        };
+        ensure!(
+            unproven.is_empty(),
+            Vec::from_iter(unproven.iter().map(complaint)).join("\n")
+        );
+        Ok(())
+    }
+}
+
 /// The identity of the chip whose release makes this claim.
 pub(crate) async fn prove(admin: &Admin, terms: &TpmTerms, claim: Claim) -> Result<PublicKey> {
     let evidence: Evidence = admin
@@ -30,15 +90,9 @@ pub(crate) async fn prove(admin: &Admin, terms: &TpmTerms, claim: Claim) -> Resu
         .await
         .context("the box gave no evidence")?;
     let pending = evidence.check(&terms.makers, &terms.approvals)?;
-    let deadline = Instant::now() + PATIENCE;
-    let answer = loop {
-        match admin.ask("/challenge", &pending.challenge).await {
-            Err(AdminError::Silent | AdminError::Starting(_)) if Instant::now() < deadline => {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-            answer => break answer,
-        }
-    };
+    // Its box uses the TPM too, most of all just after the founding, and lets no challenge queue.
+    let ask = async |admin: &Admin| admin.ask("/challenge", &pending.challenge).await;
+    let answer = admin.patiently(ask).await;
     Ok(pending.conclude(
         answer.context("the box's TPM did not answer the challenge")?,
         claim,

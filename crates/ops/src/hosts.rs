@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use hushvault_control::{Answer, Channel};
-pub use hushvault_control::{MAX_IMAGE, OperatorKey, PORT, Request, is_whole_image};
+pub use hushvault_control::{CHIP_FILE, MAX_IMAGE, OperatorKey, PORT, Request, is_whole_image};
 
 const DIAL_PATIENCE: Duration = Duration::from_secs(10);
 /// A stop may wait 140 s for the box and its keeper.

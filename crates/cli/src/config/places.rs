@@ -4,43 +4,17 @@ use std::fmt;
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
-use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
-use hushvault_link::dial::VACANT;
 use hushvault_ops::files;
+
+use crate::machines::Machine;
 
 /// Neither `ssh`, `sudo` nor `cat` ends with this code.
 const NO_FILE: i32 = 44;
 
-/// A name for `ssh`, which cannot pass for one of its options.
-#[derive(Clone)]
-pub struct Machine(String);
-
-impl FromStr for Machine {
-    type Err = anyhow::Error;
-
-    fn from_str(name: &str) -> Result<Self> {
-        let fits = |it: char| it.is_ascii_alphanumeric() || "[]_.:@-".contains(it);
-        let is_name = !name.is_empty() && !name.starts_with('-') && name.chars().all(fits);
-        ensure!(is_name || name == VACANT, "that is no machine's name");
-        Ok(Self(name.into()))
-    }
-}
-
 impl Machine {
-    pub fn name(&self) -> &str {
-        &self.0
-    }
-
-    pub fn address(&self, port: u16) -> String {
-        match self.name() {
-            VACANT => VACANT.into(),
-            name => format!("{name}:{port}"),
-        }
-    }
-
     fn run(&self, command: &str, input: &str) -> Result<Output> {
         let mut ssh = Command::new("ssh");
         ssh.args([self.name(), command]);
@@ -61,7 +35,7 @@ pub enum Server {
 impl Server {
     /// This folder, and then each machine.
     pub fn places(self, machines: &[Machine]) -> impl Iterator<Item = Place<'_>> {
-        let machines = machines.iter().filter(|it| it.name() != VACANT);
+        let machines = machines.iter().filter(|it| !it.is_vacant());
         std::iter::once(None)
             .chain(machines.map(Some))
             .map(move |machine| Place {
@@ -78,7 +52,7 @@ impl Server {
         }
     }
 
-    fn file(self) -> &'static str {
+    pub fn file(self) -> &'static str {
         match self {
             Self::Box => "config.toml",
             Self::Gateway => "gateway.toml",

@@ -289,3 +289,11 @@ async fn so_does_one_from_another_opening_of_the_same_era() {
     let first = lines(&rig, &["--after", cursor]);
     assert_eq!(first[0]["gap"], true, "{first:?}");
 }
+
+#[test]
+fn asking_for_an_alias_with_no_box_named_is_told_to_name_one() {
+    let line = "events --fleet fleet.json --key reader.key --alias-of ana";
+    let said = run(&mut hushvault(line.split(' ')), "").stderr;
+    let said = String::from_utf8_lossy(&said);
+    assert!(said.contains("provided:\n  --admins"), "{said}");
+}

@@ -44,4 +44,5 @@ mod unread;
 mod upkeep;
 mod versions;
 mod waves;
+mod why_slow;
 mod worn;

@@ -80,14 +80,15 @@ fn repository(path: &str) -> PathBuf {
 fn blocks(document: &str, heading: &str) -> Vec<String> {
     let text = fs::read_to_string(repository(document)).unwrap();
     let mut sections = text.split("\n## ");
-    let section = sections.find(|it| it.starts_with(heading)).unwrap();
+    let section = sections.find(|it| it.starts_with(heading)).unwrap_or("");
     let blocks = section.split("```sh\n").skip(1);
     Vec::from_iter(blocks.map(|it| it.split("```").next().unwrap().to_owned()))
 }
 
-/// The first block under a heading of the runbook that has these words.
+/// The first block under a heading that has these words, on the page for stand-ins or else in the runbook.
 fn step(heading: &str, words: &str) -> String {
-    let mut blocks = blocks("docs/runbook.md", heading).into_iter();
+    let pages = ["docs/stand-ins.md", "docs/runbook.md"].into_iter();
+    let mut blocks = pages.flat_map(|it| blocks(it, heading));
     blocks.find(|it| it.contains(words)).unwrap()
 }
 
@@ -111,10 +112,8 @@ impl<'a> Desk<'a> {
             "provision",
             "install",
             "install-gateway",
-            "gateway-keys",
             "keep-chips",
             "lines",
-            "list-boxes",
             "tunnels",
         ] {
             symlink(repository("deploy").join(script), path.join(script)).unwrap();
@@ -168,7 +167,7 @@ async fn move_box_4(rig: &Rig, can_be_reached: bool) -> Option<Vec<u8>> {
 
     let admins = admins(rig);
     let follow = |lines| desk.run(&format!("ADMINS={admins} SEAT=4 OLD=old NEW=new\n{lines}"));
-    let [before, after] = &blocks("docs/runbook.md", "Moving a box")[..] else {
+    let [before, after] = &blocks("docs/stand-ins.md", "Moving a box")[..] else {
         panic!("the procedure has lines to run before the order, and after it")
     };
     // Whoever is interrupted begins again.
@@ -224,7 +223,7 @@ fn the_founding_loop_may_be_run_again() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());
     stdout_of(desk.run("hushvault make factory factory.key"));
-    let lines = blocks("docs/deploying.md", "A real fleet").remove(0);
+    let lines = blocks("docs/stand-ins.md", "Founding").remove(0);
     let the_loop = format!("HOSTS='a b'\n{}", lines.split("CHIPS=").next().unwrap());
     let ids = || ["a.id", "b.id"].map(|id| fs::read_to_string(dir.path().join(id)).unwrap());
 

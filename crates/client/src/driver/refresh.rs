@@ -1,5 +1,6 @@
 //! Taking a later fleet file. Nothing here is on a call's path: an `Account` keeps the file that it was made with.
 
+use std::io;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
@@ -48,6 +49,19 @@ impl Client {
         Ok(())
     }
 
+    /// For operators: each gateway's URL, and a request to it over HTTPS that needs no pass.
+    #[doc(hidden)]
+    pub fn visit_gateways(
+        &self,
+    ) -> impl Iterator<Item = (String, impl Future<Output = io::Result<Vec<u8>>>)> {
+        let edition = self.edition();
+        let gateways = Vec::from_iter(edition.fleet.gateways()).into_iter();
+        gateways.map(move |gateway| {
+            let (url, edition) = (edition.fleet.gateway(gateway).url.clone(), edition.clone());
+            (url, async move { self.download(&edition, gateway).await })
+        })
+    }
+
     /// The serials are compared under the lock, or two refreshes at once could end on the older file.
     fn advance_to(&self, later: Edition) -> bool {
         let mut in_use = self
@@ -71,8 +85,7 @@ impl Client {
         false
     }
 
-    /// The gateway's file and its bytes, if it is genuine and no older than `edition`.
-    async fn fetch(&self, edition: &Edition, gateway: GatewayId) -> Option<(FleetFile, Vec<u8>)> {
+    async fn download(&self, edition: &Edition, gateway: GatewayId) -> io::Result<Vec<u8>> {
         let (in_use, address) = (edition.fleet.file(), edition.http.address(gateway));
         let to_site = (gateway.site < in_use.sites.len()).then_some(gateway.site);
         let fetch = async {
@@ -92,7 +105,15 @@ impl Client {
                 .fleet_file(Line::New(connection), gateway)
                 .await
         };
-        let signed = tokio::time::timeout(FETCH_WITHIN, fetch).await.ok()?.ok()?;
+        tokio::time::timeout(FETCH_WITHIN, fetch).await?
+    }
+
+    /// The gateway's file and its bytes, if it is genuine and no older than `edition`.
+    async fn fetch(&self, edition: &Edition, gateway: GatewayId) -> Option<(FleetFile, Vec<u8>)> {
+        let (in_use, signed) = (
+            edition.fleet.file(),
+            self.download(edition, gateway).await.ok()?,
+        );
         let file = match &signed[..] {
             // The gateway has only ever heard of the founders' file, which nobody signs.
             [] if in_use.serial == 0 => Ok(FleetFile::clone(in_use)),

@@ -1,23 +1,16 @@
 //! Founding: the first box makes the fleet's secrets, and the founder learns the key that calls are sealed to.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Context, Result, ensure};
-use futures_util::TryFutureExt;
 use hushvault_chip::tpm::evidence::Claim;
 use hushvault_kernel::governance::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::order::Signed;
-use hushvault_platform::Fleet;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use hushvault_protocol::pepper::PepperFingerprint;
-use hushvault_protocol::signed_file::SignedFile;
 use hushvault_protocol::token::Issuers;
 use hushvault_protocol::{FleetId, GUESSES};
 
-use crate::admin::{Admin, AdminError, genuine_fleet};
+use crate::admin::{Admin, genuine_fleet};
 use crate::attest::prove;
-
-const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A charter for the chips of each site.
 pub fn charter(
@@ -79,7 +72,11 @@ pub async fn found(
         "give the gateways of each of the charter's {count} sites"
     );
 
-    let answer = ask(signed, first)
+    let ask = async |admin: &Admin| {
+        admin.found(signed).await?;
+        admin.fleet().await
+    };
+    let answer = (first.patiently(ask))
         .await
         .with_context(|| format!("the box at {} founded no fleet", first.0))?;
     let fleet = genuine_fleet(&answer, &charter.seats[0].chip).context(
@@ -100,19 +97,4 @@ pub async fn found(
         );
     }
     Ok(fleet.file(sites))
-}
-
-async fn ask(charter: &Signed<Charter>, first: &Admin) -> Result<SignedFile<Fleet>, AdminError> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let answer = first.found(charter).and_then(|()| first.fleet()).await;
-        match answer {
-            Err(AdminError::Down(_) | AdminError::Silent | AdminError::Starting(_))
-                if Instant::now() < deadline =>
-            {
-                tokio::time::sleep(Duration::from_millis(50)).await;
-            }
-            answer => return answer,
-        }
-    }
 }

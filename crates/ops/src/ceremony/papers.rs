@@ -27,6 +27,7 @@ use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, check_lapse, serv
 use super::seats::{Outlook, Progress};
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
+use crate::attest::NewChips;
 use crate::turn::Turn;
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -68,6 +69,8 @@ pub struct Review<'a> {
     pub warnings: Vec<String>,
     /// For an order that changes the seats.
     pub outlook: Option<Outlook>,
+    /// For a charter or an order that brings in any, on TPMs.
+    pub new_chips: Option<NewChips>,
 }
 
 impl OrderFile {
@@ -269,7 +272,35 @@ impl OrderFile {
             custodians,
             warnings,
             outlook,
+            new_chips: self.new_chips()?,
         })
+    }
+
+    fn new_chips(&self) -> Result<Option<NewChips>> {
+        let chips_of =
+            |seats: &Target| Vec::from_iter(seats.iter().map(|(seat, it)| (seat, it.chip)));
+        let (terms, chips) = match &self.paper {
+            Paper::Charter(Signed { order, .. }) => {
+                (order.tpm.clone(), chips_of(&Target::of(order)))
+            }
+            Paper::Amendment(Signed { order, .. }) => {
+                let InForce {
+                    charter, target, ..
+                } = self.status()?.in_force;
+                let mut chips = match &order.change {
+                    Provision::NewChip { seat, chip } => vec![(*seat, *chip)],
+                    Provision::Seats(seats) => chips_of(seats),
+                    _ => Vec::new(),
+                };
+                // An earlier order has brought those in, and they may no longer be blank.
+                let known = [chips_of(&Target::of(&charter)), chips_of(&target)].concat();
+                chips.retain(|it| !known.contains(it));
+                (charter.tpm, chips)
+            }
+            Paper::Reopening(_) | Paper::Former(_) => return Ok(None),
+        };
+        let terms = terms.filter(|_| !chips.is_empty());
+        Ok(terms.map(|terms| NewChips { terms, chips }))
     }
 
     fn witnesses(&self) -> Result<Vec<Status>> {

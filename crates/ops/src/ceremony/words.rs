@@ -28,6 +28,7 @@ impl Display for Words<'_, Review<'_>> {
             custodians,
             warnings,
             outlook,
+            new_chips,
         } = self.0;
         match file.fleet() {
             Some(fleet) => writeln!(f, "Order {} for fleet {fleet}", file.id())?,
@@ -47,7 +48,13 @@ impl Display for Words<'_, Review<'_>> {
             Paper::Reopening(Signed { order, .. }) => Words(order).fmt(f)?,
             Paper::Former(Signed { order, .. }) => Words(&order.terms()).fmt(f)?,
             Paper::Amendment(Signed { order, .. }) => {
-                writeln!(f, "{}{}", Words(order), caution(&order.change))?
+                let caution = match new_chips {
+                    Some(_) => {
+                        "Each new chip gets the fleet's secrets. Confirm where it stands, and attest it."
+                    }
+                    None => caution(&order.change),
+                };
+                writeln!(f, "{}{caution}", Words(order))?
             }
         }
         outlook.iter().try_for_each(|it| it.fmt(f))?;
@@ -126,7 +133,7 @@ fn caution(change: &Provision) -> &'static str {
             "Every box rewrites its disk. Copies of the disks as they are now can then never be read or restored."
         }
         Provision::Seats(_) => {
-            "Each new chip gets the fleet's secrets. Confirm its identity with the factory, and where it stands."
+            "Each new chip gets the fleet's secrets. Confirm where it stands, and a stand-in's identity with the factory."
         }
         Provision::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
@@ -16,6 +16,10 @@ use serde::Serialize;
 use super::Difference;
 use crate::admin::{Admin, AdminError, Admins};
 use crate::ceremony::{Progress, Rotation, era_to_follow, latest_in_force};
+
+/// How long a fleet that could serve is given to show that it does.
+const SLOW_FLEET_PATIENCE: Duration = Duration::from_secs(3);
+const GLANCE: Duration = Duration::from_millis(100);
 
 /// Someone who reaches every box's admin port.
 pub struct Operator {
@@ -34,6 +38,10 @@ pub struct Standing {
     pub serving: usize,
     /// A majority takes calls, though some of them may be checking their disks, or lack records.
     pub serves: bool,
+    /// It serves only by fits, and these seats did not when they were first asked.
+    pub faltering: Vec<usize>,
+    /// The seats whose boxes were seen to be slow, if anyone has watched them.
+    pub slow: Vec<usize>,
     /// How many more boxes may be lost. It is negative when too few are ready.
     pub spare: isize,
     /// A change of seats is unfinished in some log.
@@ -76,6 +84,9 @@ pub struct BoxStanding {
     /// Its host says that its chip is blank.
     #[serde(skip)]
     pub unfounded: bool,
+    /// It may be running, but gave no answer in time.
+    #[serde(skip)]
+    pub silent: bool,
     /// It will never vote again, unless it is restarted.
     pub halted: bool,
     /// It follows a leader, and has yet to check or fetch records.
@@ -149,6 +160,25 @@ impl Operator {
         (answer.map(|(_, report)| report.status), place)
     }
 
+    /// Slow boxes lose touch with a majority for moments, so one look may take their fleet for a dead one.
+    pub async fn look_patiently(&self) -> Standing {
+        let (first, began) = (self.look().await, Instant::now());
+        let seated = || first.boxes.iter().filter(|it| it.counts);
+        if first.serves || seated().filter(|it| it.has_vote || it.silent).count() < first.majority {
+            return first;
+        }
+        loop {
+            tokio::time::sleep(GLANCE).await;
+            let mut later = self.look().await;
+            if later.serves {
+                later.faltering = seated().filter(|it| !it.serves).map(|it| it.seat).collect();
+            }
+            if later.serves || began.elapsed() > SLOW_FLEET_PATIENCE {
+                return later;
+            }
+        }
+    }
+
     pub async fn look(&self) -> Standing {
         let asked = self
             .admins
@@ -201,6 +231,7 @@ impl Operator {
                 Err(why) => BoxStanding {
                     state: why.to_string(),
                     misplaced: matches!(why, AdminError::OtherSeat(_)),
+                    silent: matches!(why, AdminError::Silent),
                     unfounded: why.is_unfounded(),
                     ..place
                 },
@@ -234,6 +265,8 @@ impl Operator {
             ready,
             serving,
             serves,
+            faltering: Vec::new(),
+            slow: Vec::new(),
             spare: ready as isize - majority as isize,
             swapping,
             closed: (0..LOGS).any(|log| charter.size() - voteless(log) < majority),
@@ -519,7 +552,7 @@ impl fmt::Display for Standing {
                 f,
                 "the vault serves, but too few boxes are known to hold every record.\n\
                  Take no box away, and empty no disk: a box that is down may have the last copy of a record.\n\
-                 Start such boxes with `systemctl start`. `fleet restart` runs no command now, since that might empty a disk."
+                 Start such boxes by hand. `fleet restart` runs no command now, since that might empty a disk."
             ),
             ..0 if self.closed => write!(
                 f,
@@ -549,6 +582,12 @@ impl fmt::Display for Standing {
                  If the silent ones are only cut off, service returns with the network. If they have lost power or are gone, it does not:\n\
                  run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign."
             ),
+            ..0 if voters >= *majority && !self.slow.is_empty() => write!(
+                f,
+                "the vault does not serve steadily, and seats {:?} are slow. Calls may still get through.\n\
+                 A majority have their votes, so restart none of them. Find what starves or pauses those boxes, and then look at the network.",
+                self.slow
+            ),
             ..0 => write!(
                 f,
                 "the vault does not serve.\n\
@@ -561,6 +600,13 @@ impl fmt::Display for Standing {
             ),
             _ => write!(f, "{spare} more may be lost"),
         }?;
+        if !self.faltering.is_empty() {
+            write!(
+                f,
+                "\nA moment ago no majority served, for want of seats {:?}. If that recurs, they are slow. Restart none.",
+                self.faltering
+            )?;
+        }
         if self.boxes.iter().any(|one| one.stalled && !one.halted) {
             f.write_str(
                 "\nBoxes that are waiting keep their votes, and a restart would lose them. Make room on their disks, \

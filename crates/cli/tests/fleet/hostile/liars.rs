@@ -16,7 +16,7 @@ use crate::custodians::{FOUNDERS, command, order, power_cut, say};
 const NEARLY_THE_LAST_ERA: u32 = u32::MAX - 1;
 
 /// A proxy in front of a box. `lie` gets each call's first line and the box's true answer, and gives its own.
-pub(super) fn host(
+pub fn host(
     admin: &Admin,
     mut lie: impl FnMut(&str, String, &mut TcpStream) + Send + 'static,
 ) -> Admin {

@@ -12,7 +12,7 @@ mod floods;
 mod forks;
 mod guessers;
 mod issuers;
-mod liars;
+pub mod liars;
 mod names;
 mod orders;
 mod papers;

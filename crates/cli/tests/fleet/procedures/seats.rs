@@ -245,7 +245,7 @@ async fn the_runbook_leaves_one_data_centre_for_another() {
     assert_eq!(standing["boxes"][0]["state"], "the seat is vacant");
     assert_eq!([&standing["ready"], &standing["majority"]], [6, 4]);
     ask_up(&|layout| layout.vacant = [0].into());
-    stdout_of(desk.run("sed -i s/^a/-/ hosts && ./list-boxes"));
+    stdout_of(desk.run("sed -i s/^a/-/ hosts && hushvault config list-boxes"));
     let listed = |port| ["b", "c", "d", "e", "f1", "f2"].map(|it| format!("{it}:{port}"));
     let config = hushvault_box::Config::load(&machines[6].join("etc/hushvault/config.toml"));
     assert_eq!(

@@ -33,7 +33,7 @@ fn lists_are_changed_however_a_config_spells_them() {
         files.iter().for_each(|it| fs::write(it, &config).unwrap());
         fs::set_permissions(&files[1], fs::Permissions::from_mode(0o640)).unwrap();
         stdout_of(desk.run(&format!(
-            "echo a - b > hosts && : > gateways && ./list-boxes && ./gateway-keys revoke {ID} a"
+            "echo a - b > hosts && : > gateways && hushvault config list-boxes && hushvault config revoke-gateway {ID} a"
         )));
         for file in &files {
             let config = Config::load(file).unwrap();
@@ -53,9 +53,9 @@ fn an_edit_that_would_have_no_effect_fails() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());
     let file = desk.machine("a/etc/hushvault").join("config.toml");
-    let revoke = |rest: &str| desk.run(&format!("./gateway-keys revoke {rest}"));
+    let revoke = |rest: &str| desk.run(&format!("hushvault config revoke-gateway {rest}"));
     fs::write(&file, &spellings()[0]).unwrap();
-    assert_fails(&revoke(ID), "every box");
+    assert_eq!(revoke(ID).status.code(), Some(2));
     assert_fails(
         &revoke(&format!("{} a", "0".repeat(64))),
         "nothing was revoked",
@@ -76,7 +76,8 @@ fn an_edit_that_would_have_no_effect_fails() {
         ("a b a", "two seats"),
         ("bare:7001", "host:port"),
     ] {
-        let lines = format!("echo '{hosts}' > hosts && : > gateways && ./list-boxes");
+        let lines =
+            format!("echo '{hosts}' > hosts && : > gateways && hushvault config list-boxes");
         assert_fails(&desk.run(&lines), cause);
     }
 }
@@ -104,7 +105,7 @@ fn a_config_that_is_cut_short_on_its_way_replaces_nothing() {
     fs::write(&file, &spellings()[0]).unwrap();
     let lines = format!(
         "mv stubs/ssh stubs/whole && printf '#!/bin/sh\\nhead -c 100 | whole \"$@\"' > stubs/ssh && chmod +x stubs/ssh
-         ./gateway-keys revoke {ID} a"
+         hushvault config revoke-gateway {ID} a"
     );
     assert_fails(&desk.run(&lines), "cannot write");
     assert_eq!(fs::read_to_string(&file).unwrap(), spellings()[0]);

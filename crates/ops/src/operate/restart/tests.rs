@@ -33,6 +33,8 @@ fn fleet(size: usize, ready: usize) -> Standing {
         serves: ready >= majority,
         spare: ready as isize - majority as isize,
         swapping: false,
+        faltering: Vec::new(),
+        slow: Vec::new(),
         closed: false,
         era: 1,
         boxes,

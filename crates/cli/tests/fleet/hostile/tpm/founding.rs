@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use hushvault_ops::ceremony::found;
+use hushvault_ops::ceremony::{KeyKind, found};
 
 use super::*;
 use crate::hostile::liars::host;
@@ -59,4 +59,46 @@ async fn a_founding_waits_for_a_tpm_that_is_busy() {
     let charter = sign(folder.charter().unwrap(), &folder.custodians().unwrap());
     let founded = found(&charter, &busy, rig.layout().gateways_by_site(), None).await;
     assert_eq!(founded.unwrap().fleet, folder.admins().unwrap().fleet);
+}
+
+#[tokio::test]
+async fn a_custodian_who_gives_addresses_signs_only_for_chips_that_prove_themselves() {
+    let rig = Rig::five().await;
+    let run = |line: &str| crate::custodians::command(&rig, line);
+    let mut chips = Vec::new();
+    for number in [3, 4] {
+        rig.boxes()[number].wipe().unwrap();
+        chips.push(start_on_a_new_chip(&rig, number).await);
+    }
+    let admins = Vec::from_iter(rig.boxes().iter().map(|it| it.admin.0.as_str()));
+    let release = say(&rig, "tpm measure hushvault-box");
+    let terms =
+        format!("--tpm-maker tpm-maker/swtpm-localca-rootca-cert.pem --release 1:{release}");
+    let attest =
+        |admins: &[&str]| run(&format!("tpm attest --admins {} {terms}", admins.join(",")));
+    assert_eq!(
+        Vec::from_iter(stdout_of(attest(&admins[3..])).lines()),
+        chips
+    );
+    assert_fails(&attest(&admins[2..]), admins[2]);
+
+    let sign = |more: &str| {
+        run(&format!(
+            "order sign --yes --fleet fleet.json --key custodians/0.key order{more}"
+        ))
+    };
+    let with_all = format!(" --admins {}", admins.join(","));
+    let propose = |chip: &str| {
+        let terms = format!("seats --replace 3:{},4:{chip}", chips[0]);
+        say(
+            &rig,
+            &format!("order propose --dir . --out order --despite-warnings {terms}"),
+        )
+    };
+    assert!(!propose(&KeyKind::Chip.print(&[7; 32])).contains("factory"));
+    assert_fails(&sign(&with_all), "seat 4 has not proved itself");
+    assert_says(&say(&rig, "order inspect order"), "Signatures so far: 0");
+    propose(&chips[1]);
+    assert_says(&stdout_of(sign(&with_all)), "All 2 new chips have proved");
+    assert_says(&stdout_of(sign("")), "no new chip was attested");
 }
