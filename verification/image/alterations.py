@@ -3,10 +3,11 @@
 import re
 import time
 import uuid
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from machine import DATA_AT, DEPLOY, Machine, run
-from rig import IMAGE, OTHER, attest, config, host, ok, order_machine, refusal
+from machine import DATA_AT, DEPLOY, EMULATOR, Machine, run, until
+from rig import IMAGE, OTHER, attest, config, host, ok, order_machine, patiently, refusal
 
 HOSTILE = "rdinit=/e2fsck init=/e2fsck lockdown=none LD_PRELOAD=/data/hostile.so initrd=\\initrd"
 BOOTS = "EFI/BOOT/BOOTX64.EFI"
@@ -33,7 +34,7 @@ def is_unchanged(machine: Machine) -> None:
 
 def is_refused(machine: Machine) -> None:
     why = refusal(lambda: attest(machine))
-    assert "approved" in why, why
+    assert "not an approved release" in why, why
 
 
 def a_boot_entrys_command_line_and_initrd_are_ignored(machine: Machine) -> None:
@@ -63,6 +64,7 @@ def add_ons_credentials_and_programs_on_the_disk_are_ignored(machine: Machine) -
         machine.put(f"{folder}/hostile.cred", INITRD)
     machine.power_on("-smbios", f"type=11,value=io.systemd.stub.kernel-cmdline-extra={HOSTILE}")
     is_unchanged(machine)
+    until("the box and the channel listen", lambda: all(map(machine.listens, range(7000, 7004))))
     assert [port for port in (*range(1, 1025), *range(7000, 7010)) if machine.listens(port)] == [7000, 7001, 7002, 7003]
 
 
@@ -89,8 +91,8 @@ def a_link_on_the_disk_is_not_followed(machine: Machine) -> None:
     machine.install(IMAGE)
     machine.power_on()
     machine.says("Too many levels of symbolic links")
-    assert "box=failed" in host("status", machine.address)
-    assert "Linux version" not in host("log", machine.address)
+    assert "box=failed" in patiently(lambda: host("status", machine.address))
+    assert "Linux version" not in patiently(lambda: host("log", machine.address))
     assert not machine.listens(7002)
 
 
@@ -128,22 +130,36 @@ def a_box_that_fails_is_started_again_after_five_minutes_with_a_mended_config(ma
     attest(machine)
 
 
-def known_issue_a_firmwares_driver_runs_under_the_approved_measurement(machine: Machine) -> None:
-    """See journal/bugs/drivers-are-not-in-pcr-4.md. This driver only writes "~~~" to the serial port."""
+def driver(machine: Machine) -> bytes:
+    """It only writes "~~~" to the serial port."""
     source = ".globl start; start: mov $0x3f8, %dx; mov $'~, %al; .rept 3; out %al, %dx; .endr; xor %eax, %eax; ret\n"
     run("as", "-o", machine.home / "driver.o", text=source)
-    driver = machine.home / "driver.efi"
-    run("ld", "-mi386pep", "--subsystem=11", "--entry=start", "--strip-all", "-o", driver, machine.home / "driver.o")
-    machine.install(IMAGE)
-    machine.put("driver.efi", driver.read_bytes())
+    program = machine.home / "driver.efi"
+    run("ld", "-mi386pep", "--subsystem=11", "--entry=start", "--strip-all", "-o", program, machine.home / "driver.o")
+    return program.read_bytes()
+
+
+def add_driver(machine: Machine) -> None:
+    machine.put("driver.efi", driver(machine))
     machine.add_entry("Driver", "\\driver.efi")
+
+
+def the_image_is_refused_after_a_firmwares_driver(machine: Machine) -> None:
+    """See journal/bugs/drivers-are-not-in-pcr-4.md."""
+    machine.install(IMAGE)
+    add_driver(machine)
     machine.power_on()
-    attest(machine)
+    is_refused(machine)
     assert "~~~" in machine.console()
 
 
+def the_image_is_refused_after_a_cards_option_rom(machine: Machine) -> None:
+    machine.install(IMAGE)
+    machine.power_on("-device", f"virtio-rng-pci,romfile={EMULATOR}/usr/lib/ipxe/qemu/efi-virtio.rom")
+    is_refused(machine)
+
+
 CASES = [
-    a_box_that_fails_is_started_again_after_five_minutes_with_a_mended_config,
     a_panic_prints_nothing,
     a_boot_entrys_command_line_and_initrd_are_ignored,
     a_command_line_and_initrd_from_the_firmware_are_ignored,
@@ -152,23 +168,27 @@ CASES = [
     the_image_is_refused_if_the_firmwares_shell_starts_it,
     a_link_on_the_disk_is_not_followed,
     a_crafted_file_system_is_not_mounted,
-    known_issue_a_firmwares_driver_runs_under_the_approved_measurement,
+    the_image_is_refused_after_a_firmwares_driver,
+    the_image_is_refused_after_a_cards_option_rom,
 ]
 
 
-def check() -> None:
-    machines = [order_machine(10 + number) for number in range(len(CASES))]
+def check_rebooting() -> None:
+    check([a_box_that_fails_is_started_again_after_five_minutes_with_a_mended_config], first=9)
+
+
+def check(cases: Sequence[Callable[[Machine], None]] = CASES, first: int = 10) -> None:
+    machines = [order_machine(first + number) for number in range(len(cases))]
 
     def one(number: int) -> None:
         try:
-            CASES[number](machines[number])
+            cases[number](machines[number])
         except Exception:
-            print(f"FAILED {CASES[number].__name__}, on {machines[number].home}", flush=True)
+            print(f"FAILED {cases[number].__name__}, on {machines[number].home}", flush=True)
             raise
         finally:
             machines[number].cut_power()
-        name = CASES[number].__name__.replace("_", " ")
-        print(name, flush=True) if name.startswith("known") else ok(name)
+        ok(cases[number].__name__.replace("_", " "))
 
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(one, range(len(CASES))))
+        list(pool.map(one, range(len(cases))))

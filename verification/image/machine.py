@@ -57,13 +57,20 @@ class Machine:
         self.number, self.address, self.home = number, f"192.0.2.{10 + number}", Path(f"machine-{number}").resolve()
         self.admin, self.files, self.disk = f"{self.address}:7002", self.home / "files", self.home / "disk"
         self.processes: list[subprocess.Popen[bytes]] = []
+        self.firmware = "OVMF_CODE_4M.fd"
         self.files.mkdir(parents=True)
-        shutil.copy(EMULATOR / "usr/share/OVMF/OVMF_VARS_4M.fd", self.home / "variables")
-        run("swtpm_setup", "--tpm2", "--create-ek-cert", "--pcr-banks=sha256", f"--tpmstate={self.home}",
-            f"--config={Path('maker/setup.conf').resolve()}")  # fmt: skip
+        self.reset_firmware_settings()
+        self.replace_tpm()
         shutil.copy("maker/issuer.pem", self.files / "chain.pem")
         run("ip", "tuntap", "add", f"tap{number}", "mode", "tap")
         run("ip", "link", "set", f"tap{number}", "up", "master", "lan")
+
+    def replace_tpm(self) -> None:
+        run("swtpm_setup", "--tpm2", "--overwrite", "--create-ek-cert", "--pcr-banks=sha256", f"--tpmstate={self.home}",
+            f"--config={Path('maker/setup.conf').resolve()}")  # fmt: skip
+
+    def reset_firmware_settings(self) -> None:
+        shutil.copy(EMULATOR / "usr/share/OVMF/OVMF_VARS_4M.fd", self.home / "variables")
 
     def install(self, image: Path) -> None:
         run("truncate", "--size=1G", self.disk)
@@ -110,7 +117,7 @@ class Machine:
         words = f"""
             {libraries}/ld-linux-x86-64.so.2 --library-path {libraries} {EMULATOR}/usr/bin/qemu-system-x86_64
             -L {EMULATOR}/usr/share/qemu -accel tcg -cpu max,vaes=off -machine q35 -m 1024 -nodefaults -display none -rtc base={clock}
-            -drive if=pflash,format=raw,readonly=on,file={EMULATOR}/usr/share/OVMF/OVMF_CODE_4M.fd
+            -drive if=pflash,format=raw,readonly=on,file={EMULATOR}/usr/share/OVMF/{self.firmware}
             -drive if=pflash,format=raw,file={home}/variables -drive if=virtio,format=raw,file={self.disk}
             -chardev socket,id=tpm,path={home}/tpm -tpmdev emulator,id=tpm,chardev=tpm -device tpm-tis,tpmdev=tpm
             -netdev tap,id=lan,ifname=tap{self.number},script=no,downscript=no
@@ -143,5 +150,5 @@ class Machine:
 
     def listens(self, port: int) -> bool:
         with socket.socket() as tcp:
-            tcp.settimeout(1)
+            tcp.settimeout(PATIENCE)
             return tcp.connect_ex((self.address, port)) == 0
