@@ -151,7 +151,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A write is answered before it is settled](answer-before-settling.md)
 - [One bookmark for all writes in doubt](one-bookmark.md), why it is no shorter, and [its review](bookmark-reviewed.md)
 - [One record of an account's doubts, across two fleets](one-record-of-doubts.md)
-- [One `Backup` object for apps](one-backup-object.md): four rules, a free check of the password, and a recovery code
+- [One `Backup` object for apps](one-backup-object.md): five rules, a free check of the password, and a recovery code
 - [An independent trial of `Backup`](trial-of-backup.md): an app from the guide, and attempts to lose its key
 - [What clears a client's doubt](client-doubt.md)
 - [Which new passwords are refused](weak-passwords.md)

@@ -53,6 +53,18 @@ A tab may acknowledge long after another has used the same anchor. So each try o
 
 An account remembers a typo that it has heard to be wrong, and recalls it for free. No recall finds a repeat. The first version asked for the status instead, and so could call a password wrong that a rollback had made right. It now keeps that anchor in memory, and has the fleet judge the password again.
 
+## With no folder
+
+An app that named no place had no anchor, so each unanswered repeat of a typo cost a guess. The libraries now choose one: `localStorage`, or the user's state folder. That anchor goes as soon as a verdict arrives, since such an app may never call `acknowledge`. So an app that dies before it shows the verdict pays again. If the place cannot be written, the try goes as it did before, and not with zeros. The case is `with_no_folder_a_typo_is_one_guess_until_a_verdict_comes`.
+
+| option, on paper | why not |
+|---|---|
+| Refuse a try until the app names a place | It stops every app that only recovers. |
+| Let the anchor ride in the app's receipt | Apps take any receipt for a write in doubt. |
+| Keep it until `acknowledge`, as in a named folder | Each later process would repeat a typo for nothing, and leave a file for each account. |
+
+`batch`, the prober and the load tests stand for many devices, and turn it off.
+
 ## Cost
 
 None of this was measured. An anchored try costs its box one more multiplication of `G`, with a decoding and an encoding. A head with three tags no longer fits a ticket, so its `finish` reads the disk. The phone syncs 32 bytes where it synced 649.
@@ -60,9 +72,9 @@ None of this was measured. An anchored try costs its box one more multiplication
 ## What is left
 
 - Before format 7, a new app has no protection across a restart. With boxes of 0.3.0 its first try under each ticket also takes one more round trip.
-- An app that keeps receipts itself has no anchor, unless it names a folder too.
+- An app that names no folder has [only a brief anchor](#with-no-folder).
 - If not even an empty file can be made, or a browser's storage is full, the anchor is zero. The process remembers that until a verdict is seen. If it ends first, and room appears, a typo costs once more. While there is none, one wrong password never locks the account.
-- **Why those two stay.** A phone that has stored nothing sends what a new phone sends, so the fleet spares both or neither. "Try one anchor for every phone that has stored none" spared both, and was reverted: twelve phones that tried one wrong password each heard `wrong` with nine left, though promise 2 has each such try cost a guess. On paper, a second offset could spare only the typos of phones that stored nothing, at one more multiplication in nearly every recovery. And an anchor could ride in the app's receipt, but apps take any receipt for a write in doubt.
+- **Why that stays.** A phone that has stored nothing sends what a new phone sends, so the fleet spares both or neither. "Try one anchor for every phone that has stored none" spared both, and was reverted: twelve phones that tried one wrong password each heard `wrong` with nine left, though promise 2 has each such try cost a guess. On paper, a second offset could spare only the typos of phones that stored nothing, at one more multiplication in nearly every recovery.
 - A move makes another record, so a typo costs again there. The new fleet cannot know it: the password is stretched with each fleet's own salt, and a tag takes the old fleet's key. Nor may the old fleet say whether a text was a typo, since after the leaving it could charge nothing for that test.
 - A lane's tombstones keep their tags, but not while their account cannot be read after a rollback of home alone. A typo that two lanes held at once may then be counted twice.
 - A typo that got no answer is not refunded to the fleet's allowance, since the phone no longer has its share.

@@ -2,12 +2,13 @@
 
 **Problem.** An independent review built an app from the guide. Every call worked. But a correct app had to learn 11 calls, 13 results and 18 obstacles, and to write the riskiest part itself: which key to keep after a write with no answer. The obvious reminder, `recover`, locked the account of a phone that held the key. A forgotten password ended at `exists` and `denied`.
 
-## Four rules
+## Five rules
 
 1. **A key is stored before it is sent, and is never removed.** So no order of kills and late arrivals can lose one.
 2. **A password is set only by an enrollment or a reset.** Neither is a guess. Only `restore` and `turnOff` try a password, and one typed password costs one guess at most.
 3. **A write is noted before it leaves.** While a new password is `unfinished`, none is tried. Any write that succeeds ends all earlier ones, since each names the version that it replaces.
 4. **A key is said to be in force, or a password right, only while the vault has the record that showed it.** The version [was not enough](bugs/backup-confirms-an-undone-record.md).
+5. **A [reset](bugs/two-passwords-are-done.md) or [a new start](bugs/start-over-destroys-a-newer-backup.md) replaces only the record that the device has seen.** This came later.
 
 [The stored state](../docs/protocol.md#12-what-a-backup-stores) is one item, so each step is one atomic write.
 
@@ -41,7 +42,7 @@ Only the chosen ones were built.
 
 - **That the public calls would do.** None gives the version. `Account` has an inner one for it now, a recall of an unused id.
 - **That a reset which hears `changed` has set its password.** Of two that race, both hear it. The loser is not stored, so a recall of its id tells them apart.
-- **That one of two racers always knows that it won.** If both are stored, the second was sent against two versions, and cannot tell which it replaced. Both devices then hear `changed_elsewhere`. The case first demanded one approval, failed, and now demands that the loser is never approved.
+- **That one of two racers always knows that it won.** If both are stored, the second was sent against two versions, and cannot tell which it replaced. Both devices then hear `changed_elsewhere`. The case first demanded one approval, failed, and then demanded only that the loser is never approved. With rule 5 it demands one again.
 - **That a reset makes the very next version.** The kill test delivered a killed reset just before its repeat. The repeat was done, and `status` then asked for a restore. A reset that follows an unfinished write and cannot show its version is now made once more.
 - **That `should_move` says whether the version was the old fleet's.** A killed move's last step arrived between the look and the recovery, with the same result. Now the fleet that was looked at decides.
 
@@ -67,9 +68,27 @@ These are from `backup.py --times`: unprepared, at the standard cost, with the p
 
 The kill test kills the Rust app and the Node app 212 times each. In TypeScript we took out one rule at a time, and a test failed each time: storing the key first, heeding the note, comparing the version, recalling the reset, and the tabs' lock.
 
+## Taking turns
+
+Each step reads the item and writes it back, so a second process could drop a key. A call now holds a lock from start to end, waits for it until the deadline, and then gives `busy`. The lock is apart from the store, since a keychain has none.
+
+| where | the lock |
+|---|---|
+| Rust, Kotlin, Swift | `flock` on a file in the store's `lockFolder` |
+| Node | It has no `flock`. On Linux it binds an abstract socket's name, on Windows a pipe's, and on macOS it opens with `O_EXLOCK`. Only the first has run. |
+| a browser | Web Locks, as before |
+
+The system frees each when its process dies. A lock file with a process id or an age was rejected: ids are used again, and a paused process would lose its lock and then write.
+
+## No move without the password
+
+A device that holds the key cannot move its record. The new fleet's verifier comes from the password under that fleet's own salt and pepper, and no box can make one. To park a record under a random password would destroy the person's. To carry the old verifier over takes a new kind of record, which is a change to the box.
+
+`changePassword` and a right `checkPassword` do have the password, and could begin a move. But a move proves it with a recovery, which is a guess if another device has just written, and that breaks rule 2. It would need a move that takes the record's mark as its proof. That is not built.
+
 ## Limits
 
 - A box of 0.3.0 gives only the version, so after a rollback rule 4 can be wrong there.
 - After a change of password on one device, every other must restore once, since nothing free shows that the key is the same.
 - A device that never restores does not move its record to a successor.
-- Two processes on one store can overwrite each other's step, outside a browser.
+- Two processes on an app's own store can overwrite each other's step, if it names no `lockFolder`.

@@ -11,19 +11,19 @@ The README was enough to start a fleet, enroll, recover and find `judge`. The gu
 | find | now |
 |---|---|
 | [A second change of password gave `failed`, took effect, and left `status` at `done`.](bugs/failed-change-is-forgotten.md) | Mended in both libraries. |
-| `failed` says to offer the same call again. But a `startOver` failed after its deletion, another device turned the backup on, and the repeat destroyed that one too. The other device kept its key. | The guide says to ask each time. |
-| Two devices set a password at once. Both heard `done`, sometimes from `status` too, and the loser's password cost a guess. No reminder approved it. | The guide said so only of `Account`, and now of `Backup`. |
+| `failed` says to offer the same call again. But a `startOver` failed after its deletion, another device turned the backup on, and the repeat destroyed that one too. The other device kept its key. | [Mended.](bugs/start-over-destroys-a-newer-backup.md) |
+| Two devices set a password at once. Both heard `done`, sometimes from `status` too, and the loser's password cost a guess. No reminder approved it. | [Mended.](bugs/two-passwords-are-done.md) |
 | An app that dies after its last write to the store has a new password, and the person has not been told. `status` gives `done`, as it does if the app died before the first. | The guide says to set one again. |
 | The guide's own store broke its rules. `existsSync` is false after any error, and the folder was not synced after the rename. This was found by reading. | Mended. |
 | The guide said that look-alikes in a code do not matter. S for 5, Z for 2, U for V and Cyrillic letters are refused, as is a code that is pasted with its label. None gave a wrong key. | The guide says what is taken. |
 | `recoveryCode` fails with no network and after a lockout, even on a device that holds the key. | The guide says to show it early. |
 
-Four finds are harmless, and are left:
+Four finds were harmless:
 
 - If another device writes after `prepare`, `restore` gives `done`, and `status` then asks for another.
 - A device whose store takes no write cannot restore, even with a code.
-- Of two processes that turn on at once on one store, the loser can make the device ask for a `restore`. The guide forbids that.
-- One `status` gave `other_account` just after a killed `startOver`. The callback fetches the generation and the credentials in two requests, and the deletion probably came between.
+- Of two processes that turn on at once on one store, the loser can make the device ask for a `restore`. They now take turns.
+- One `status` gave `other_account` just after a killed `startOver`. The callback fetches the generation and the credentials in two requests, and the deletion probably came between. The example services now give both in one answer.
 
 ## What it tried
 

@@ -180,7 +180,8 @@ def check_a_name_through_its_life(command, fleet, name):
     assert json.loads(subprocess.check_output(job, input=requests)) == {"id": name, "result": "locked"}
 
     with replaced(fleet.folder / "sessions.json", json.dumps({owner: name})), serving(command, fleet) as url:
-        assert json.loads(sign_in(url + "/generation", owner)) == {"generation": 0, "earlier": []}
+        grant = json.loads(sign_in(url + "/generation", owner))
+        assert grant.pop("credentials") and grant == {"generation": 0, "earlier": []}
         [earlier] = json.loads(sign_in(url + "/start-again", owner))["earlier"]
         assert sign_in(url + "/start-again", owner) == 409
         assert [call(fleet, earlier, verb, name)["result"] for verb in ("status", "recover")] == ["locked", "denied"]
@@ -196,8 +197,9 @@ def check_starting_over(command, fleet, name):
     with replaced(fleet.folder / "sessions.json", json.dumps({SESSION: name})), serving(command, fleet) as url:
         assert call(fleet, sign_in(url, SESSION), "enroll", name)["result"] == "enrolled"
         assert [sign_in(url + "/start-over", SESSION, it) for it in (b"", b"1", b"-1")] == [400] * 3
-        assert json.loads(sign_in(url + "/start-over", SESSION, b"0"))["generation"] == 1
-        assert call(fleet, sign_in(url, SESSION), "enroll", f"{name}\x1f1")["result"] == "enrolled"
+        grant = json.loads(sign_in(url + "/start-over", SESSION, b"0"))
+        assert grant["generation"] == 1
+        assert call(fleet, grant["credentials"], "enroll", f"{name}\x1f1")["result"] == "enrolled"
         assert json.loads(sign_in(url + "/start-over", SESSION, b"0"))["generation"] == 1
         assert [fleet.rust("status", it) for it in (name, f"{name}\x1f1")] == ["locked", "active 10"]
 

@@ -108,8 +108,8 @@ const sessions = () => new Map(Object.entries(JSON.parse(read("sessions.json")))
 /** Stands in for your own sign-in. It must never accept a vault token or a pass, which a broken box can read. */
 const signedInAs = (authorization = "") => (get("ended", authorization) ? undefined : sessions().get(authorization));
 
-async function signIn(person) {
-  const account = namesOf(person).at(-1);
+async function signIn(person, number = -1) {
+  const account = namesOf(person).at(number);
   if (!get("aliases", account)) {
     const alias = await outputOf(hushvault("events", `--alias-of=${account}`));
     put("people", alias, person);
@@ -118,10 +118,11 @@ async function signIn(person) {
   return credentials(account, SIGN_IN_SCOPE);
 }
 
+/** All that a `Backup` needs, in one answer, so that no deletion can come between its parts. */
 async function generation(person) {
   const names = namesOf(person).slice(0, -1);
   const earlier = await Promise.all(names.map((account) => credentials(account, "status")));
-  return JSON.stringify({ generation: earlier.length, earlier });
+  return JSON.stringify({ credentials: await signIn(person, earlier.length), generation: earlier.length, earlier });
 }
 
 /** Only when the person asks, and only if the name is dead. Phones would take no other generation. */
@@ -223,7 +224,7 @@ async function deleteAll() {
 
 async function serve(request, response) {
   const person = signedInAs(request.headers.authorization);
-  const routes = { "/": signIn, "/generation": generation, "/start-again": startAgain, "/start-over": startOver };
+  const routes = { "/": (it) => signIn(it), "/generation": generation, "/start-again": startAgain, "/start-over": startOver };
   const route = new Map(Object.entries(routes)).get(request.url);
   if (person === undefined || !route) return response.writeHead(person ? 404 : 401).end();
   try {

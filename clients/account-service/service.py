@@ -124,8 +124,8 @@ def signed_in_as(authorization: str) -> str | None:
     return None if get("ended", authorization) else json.loads(read("sessions.json")).get(authorization)
 
 
-def sign_in(person: str) -> str:
-    account = names_of(person)[-1]
+def sign_in(person: str, number: int = -1) -> str:
+    account = names_of(person)[number]
     if not get("aliases", account):
         alias = subprocess.check_output(hushvault("events", f"--alias-of={account}"), text=True).strip()
         put("people", alias, person)
@@ -134,8 +134,9 @@ def sign_in(person: str) -> str:
 
 
 def generation(person: str) -> str:
+    """All that a `Backup` needs, in one answer, so that no deletion can come between its parts."""
     earlier = [credentials(account, "status") for account in names_of(person)[:-1]]
-    return json.dumps({"generation": len(earlier), "earlier": earlier})
+    return json.dumps({"credentials": sign_in(person, len(earlier)), "generation": len(earlier), "earlier": earlier})
 
 
 def start_again(person: str) -> str | None:

@@ -8,16 +8,15 @@ import hashlib
 import json
 import shlex
 import signal
-import statistics
 import sys
 import threading
-import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 
 import kills
+import times
 from cases import NEW_PASSWORD, SHORT_MS, TYPO, same
 from device import Device, Person
 from stage import PASSWORD, WORKSPACE, Fleet, wait_until
@@ -137,7 +136,7 @@ def a_reminder_never_approves_a_password_that_another_device_has_replaced(home):
 
 
 @case
-def of_two_changes_that_race_a_reminder_never_approves_the_one_that_lost(home):
+def of_two_changes_that_race_only_the_one_in_force_is_done(home):
     (first, key), second = home.turned_on(), home.device()
     second.done("restore", PASSWORD)
     devices = {first: NEW_PASSWORD, second: kills.LAST_PASSWORD}
@@ -147,10 +146,85 @@ def of_two_changes_that_race_a_reminder_never_approves_the_one_that_lost(home):
             waits = [both_have_left.wait]
             device.on_step = lambda kind, _, waits=waits: kind == "finish" and waits and waits.pop()() is None
         with ThreadPoolExecutor(2) as pool:
-            same(list(pool.map(lambda it: it.done("change_password", devices[it]), devices)), [key, key])
-        approved = [password for device, password in devices.items() if device.ask("check_password", password) == "done"]
-        # If both were stored, neither device can tell whose came last.
-        assert [home.person.vault("recover", password=it) for it in approved] in ([], [f"key {key} 10"]), approved
+            heard = list(pool.map(lambda it: it.ask("change_password", devices[it]), devices))
+        same(sorted(heard), [f"done {key} 10", "restore overtaken_password"])
+        winner = list(devices.values())[heard.index(f"done {key} 10")]
+        same([password for device, password in devices.items() if device.ask("check_password", password) == "done"], [winner])
+        same(home.person.vault("recover", password=winner), f"key {key} 10")
+
+
+def once_at(step, then):
+    """For `on_step`. That step waits until `then` has returned."""
+    left = [then]
+    return lambda kind, _: kind == step and bool(left) and left.pop()() and False
+
+
+@case
+def a_change_that_another_has_overtaken_is_not_done(home):
+    (first, key), second = home.turned_on(), home.device()
+    second.done("restore", PASSWORD)
+    first.on_step = once_at("finish", lambda: second.done("change_password", NEW_PASSWORD))
+    first.expect("restore overtaken_password", "change_password", kills.LAST_PASSWORD)
+    second.expect("done", "check_password", NEW_PASSWORD)
+    first.expect("restore changed_elsewhere", "status")
+    first.expect(f"done {key} 10", "restore", NEW_PASSWORD)
+
+
+@case
+def a_repeated_start_over_spares_a_backup_that_was_made_since(home):
+    home.turned_on()
+    for step in ("before grant", "after grant"):
+        first, second = home.device(), home.device()
+        if step == "before grant":
+            first.expect("restore no_key", "status")
+        generation = home.person.generation
+        # The service gives no answer at all, or none once it has deleted the key.
+        first.on_step = lambda kind, _, step=step, last=generation: (
+            kind == step and (step == "before grant" or home.person.generation > last) and 1 / 0
+        )
+        first.expect("failed no_credentials", "start_over", PASSWORD)
+        first.on_step = lambda *_: False
+        key = second.done("start_over", NEW_PASSWORD)
+        first.start().expect("restore no_key", "status")
+        first.expect("restore newer_backup", "start_over", PASSWORD)
+        same(home.person.vault("recover", password=NEW_PASSWORD), f"key {key} 10")
+        assert first.start().done("start_over", PASSWORD) != key
+
+
+@case
+def starting_over_spares_a_password_that_was_set_since_the_device_looked(home):
+    (first, key), second = home.turned_on(), home.device()
+    second.expect("restore no_key", "status")
+    first.done("change_password", NEW_PASSWORD)
+    second.expect("restore newer_backup", "start_over", PASSWORD)
+    second.expect(f"done {key} 10", "restore", NEW_PASSWORD)
+
+
+@case
+def text_that_a_keyboard_may_have_changed_is_refused_once_at_no_guess(home):
+    key = home.device().done("turn_on", PASSWORD + "!")
+    device = home.device()
+    for call in ("restore", "turn_off"):
+        device.expect("retype check_keyboard", call, PASSWORD + "\u202f!")
+        device.expect(f"done {key} 10", "restore", PASSWORD + "!")
+    device.expect("retype check_keyboard", "restore", PASSWORD + " !")
+    # An earlier release may have set that very text, so now it is tried.
+    device.start().expect("retype wrong_password 9", "restore", PASSWORD + " !")
+
+
+def processes_on_one_store_take_turns_and_a_dead_one_holds_no_lock(home):
+    first, second = home.device(), home.device()
+    second.store, second.locks = first.store, first.locks
+    second.start(SHORT_MS)
+    heard = []
+
+    def come_between():
+        heard.extend(second.ask(*it) for it in (["turn_on", PASSWORD], ["restore_with_code", VECTORS["codes"][0]["code"]]))
+        first.kill()
+
+    first.on_step = once_at("answer", come_between)
+    same((first.ask("turn_on", PASSWORD), heard), ("killed", ["failed busy"] * 2))
+    same([second.start().done("turn_on", NEW_PASSWORD)], kills.stored_keys(first))
 
 
 @case
@@ -390,34 +464,17 @@ def a_later_fleet_file_is_kept_and_used(home):
         device.start().expect(f"done {key} 10", "status")
 
 
-def time_each_call(fleet, phones):
-    """At the standard cost, through the relays, with the password check on."""
-    for number, phone in enumerate(phones):
-        times = {}
-        for run in range(5):
-            with Home(f"timed-{number}-{run}", fleet, None, [phone]) as home:
-                first, second, third = (home.device() for _ in range(3))
-                requests = [(first, it, PASSWORD) for it in ("turn_on", "check_password", "change_password")]
-                requests += [(first, "status"), (first, "recovery_code"), (first, "restore_with_code", VECTORS["codes"][0]["code"])]
-                requests += [(second, "restore", PASSWORD), (third, "start_over", PASSWORD), (third, "turn_off", PASSWORD)]
-                for device, *request in requests:
-                    began = time.monotonic()
-                    device.done(*request)
-                    times.setdefault(request[0], []).append(1000 * (time.monotonic() - began))
-        print(shlex.join(phone), *(f"  {call}: {statistics.median(it):.0f} ms, at worst {max(it):.0f}" for call, it in times.items()), sep="\n")
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", default="", help="run only the cases whose names have this in them")
     parser.add_argument("--no-kills", action="store_true", help="leave out the cases that kill the app")
-    parser.add_argument("--times", action="store_true", help="time each call, and run no case")
+    parser.add_argument("--times", type=int, metavar="MS", help="time each call on a link with this round trip, and run no case")
     parser.add_argument("phones", nargs="+", type=shlex.split, help="for each library, the command that starts its phone, as one word")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    if arguments.times:
+    if arguments.times is not None:
         with Fleet.start() as fleet:
-            return time_each_call(fleet, arguments.phones)
+            return times.time_each_call(fleet, arguments.phones, arguments.times)
     with Fleet.start("--cheap-stretching") as fleet, Fleet.start("--cheap-stretching") as old:
 
         def at_home(case, name, phones):
@@ -440,6 +497,10 @@ def main():
             for flow in [] if arguments.no_kills else kills.FLOWS:
                 name = f"phone {first}: killed in {' '.join(flow[1])}, after {flow[0].__name__}"
                 cases.append((name, functools.partial(kills.kill_at_every_step, name, (fleet, old), phones, flow)))
+            # Two libraries need not share a lock, and two browsers share no store.
+            if not arguments.no_kills:
+                name = f"phone {first}: {(it := processes_on_one_store_take_turns_and_a_dead_one_holds_no_lock).__name__}"
+                cases.append((name, functools.partial(at_home, it, name, phones[:1])))
             for it in ALL + [a_later_fleet_file_is_kept_and_used] * (first == len(arguments.phones) - 1):
                 name = f"phone {first}: {it.__name__}"
                 cases.append((name, functools.partial(at_home, it, name, phones)))

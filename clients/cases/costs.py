@@ -152,6 +152,16 @@ def a_typo_that_got_no_answer_is_one_guess_after_a_restart(stage):
 
 
 @ALL.append
+def with_no_folder_a_typo_is_one_guess_until_a_verdict_comes(stage):
+    stage.enroll()
+    for _ in range(2):
+        restart_after(stage, "recover", TYPO, is_held=True).release()
+    for left in (9, 8):
+        stage.new_phone()
+        stage.expect(f"wrong {left}", "recover", TYPO)
+
+
+@ALL.append
 def a_write_that_finds_its_budget_spent_is_refused(stage):
     stage.enroll()
     stage.fleet.order("write-budget", "--writes", "0")

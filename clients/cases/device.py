@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import json
 import subprocess
+import tempfile
 import threading
 
 from relay import CALL_ID, CALL_KIND, FINISH, PROBE_LENGTH, Relay
@@ -29,14 +30,14 @@ class Person:
         if start_over == self.generation:
             assert self.vault("delete") == "locked"
             self.generation += 1
-        earlier = [self._credentials(number, "status") for number in range(self.generation)]
-        return [self._credentials(self.generation, self.scope), str(self.generation), *earlier]
+        earlier = [self.credentials(number, "status") for number in range(self.generation)]
+        return [self.credentials(self.generation, self.scope), str(self.generation), *earlier]
 
     def vault(self, op, **fields):
         """Asks by a way that has no fault."""
         return self.fleet.rust(op, self.account(), deadline_ms=60_000, **fields)
 
-    def _credentials(self, generation, scope):
+    def credentials(self, generation, scope):
         fleets = [(self.fleet, scope)] + ([(self.old, scope + ",move")] if self.old else [])
         return ",".join(fleet.credentials(self.account(generation), "--scope", words) for fleet, words in fleets)
 
@@ -71,6 +72,7 @@ class Device(contextlib.ExitStack):
         super().__init__()
         self.person, self._phones, self._checks = person, list(phones), checks
         self.store, self.is_full = {}, False
+        self.locks = self.enter_context(tempfile.TemporaryDirectory())
         self.on_step = lambda kind, deliver: False
         self.relay = self.enter_context(SteppingRelay(person.fleet.file, self._step))
         self._file = dict(self.relay.file)
@@ -84,9 +86,13 @@ class Device(contextlib.ExitStack):
         self.close_the_app()
         self._phones.append(self._phones.pop(0))
         self._process = subprocess.Popen(self._phones[-1], stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8")
-        settings = (f"127.0.0.1:{self._port}", deadline_ms, "checks" if self._checks else "")
+        settings = (f"127.0.0.1:{self._port}", deadline_ms, "checks" if self._checks else "", self.locks)
         self.expect("done", "backup", json.dumps(self._file), self.person.name, *settings)
         return self
+
+    @property
+    def pid(self):
+        return self._process.pid
 
     def kill(self):
         self._process.kill()

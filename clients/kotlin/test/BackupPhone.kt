@@ -5,7 +5,7 @@ import java.net.URI
 import kotlinx.coroutines.runBlocking
 
 /** The script is both the secure store and the account service. */
-private class Script(private val address: String) : SecureStore {
+private class Script(private val address: String, private val locks: String) : SecureStore {
     fun ask(vararg request: String): List<String> = with(URI("http://$address").toURL().openConnection()) {
         doOutput = true
         getOutputStream().use { it.write(request.joinToString("\t").toByteArray()) }
@@ -13,6 +13,8 @@ private class Script(private val address: String) : SecureStore {
     }
 
     override fun getItem(item: String) = ask("get", item).firstOrNull()
+
+    override fun lockFolder() = locks
 
     override fun setItem(item: String, text: String) {
         ask("set", item, text)
@@ -42,7 +44,7 @@ private suspend fun obey(fields: List<String>): Report<Any> {
     val (request, first, second) = fields
     return when (request) {
         "backup" -> {
-            val script = Script(fields[3])
+            val script = Script(fields[3], fields[6])
             val options = Options(site = 0u, deadlineMs = fields[4].toUInt())
             backup = Backup(Client(first), second, script, options, passwordCheck = fields[5] == "checks") { startOver ->
                 val grant = script.ask("grant", "${startOver ?: ""}")
@@ -51,6 +53,7 @@ private suspend fun obey(fields: List<String>): Report<Any> {
             Report.Done(Unit)
         }
         "prepare" -> Report.Done(backup.prepare())
+        "typed" -> Report.Done(backup.typed(Field.valueOf(first.uppercase()), second))
         "status" -> backup.status()
         "keys" -> backup.keys()
         "turn_on" -> backup.turnOn(first)

@@ -3,25 +3,19 @@
 import Foundation
 import Hushvault
 
-/// A real app uses the keychain, with kSecAttrAccessibleAfterFirstUnlockThisDeviceOnly.
-final class Keychain: SecureStore, @unchecked Sendable {
-    private let lock = NSLock()
-    private var items: [String: String] = [:]
-    func getItem(item: String) -> String? { lock.withLock { items[item] } }
-    func setItem(item: String, text: String) { lock.withLock { items[item] = text } }
-}
-
+// On iOS, take a folder in Application Support, and set its isExcludedFromBackup.
+let folder = FileManager.default.temporaryDirectory.appendingPathComponent(UUID().uuidString).path
 let client = try Client(fleetJson: String(contentsOfFile: CommandLine.arguments[1], encoding: .utf8))
-let phone = {
-    Backup(client: client, name: CommandLine.arguments[2], store: Keychain(), credentials: { _ in
+let phone = { (it: String) in
+    Backup(client: client, name: CommandLine.arguments[2], store: folderStore(path: "\(folder)/\(it)"), credentials: { _ in
         Grant(credentials: ProcessInfo.processInfo.environment["HUSHVAULT_TOKEN"]!)  // Ask your account service.
     })
 }
 
 print("4821:", checkPassword(password: "4821")?.reason ?? "good")
-let key = try await phone().turnOn(password: "plum-tree-41").key
+let key = try await phone("old").turnOn(password: "plum-tree-41").key
 
-let backup = phone()
+let backup = phone("new")
 Task { await backup.prepare() }  // When the screen appears.
 for typed in ["plum-tree-14", "plum-tree-41"] {
     backup.typed(.current, text: typed)  // After each key.
@@ -31,3 +25,4 @@ for typed in ["plum-tree-14", "plum-tree-41"] {
         print(setback.guessesLeft.map { "Wrong password. \($0) tries left." } ?? setback.reason)
     }
 }
+try FileManager.default.removeItem(atPath: folder)

@@ -1,22 +1,13 @@
-import * as fs from "node:fs";
-import { Client, parseFleet } from "hushvault-client";
+import { readFileSync } from "node:fs";
+import { Client, openStore, parseFleet } from "hushvault-client";
 import { decrypt, encrypt } from "./backup.js";
 import { ask, cloud, grant } from "./stand-ins.js";
 
 const [name = "ana", device = "phone"] = process.argv.slice(2);
-const path = (item: string) => `out/${device}.${item}`;
-const [read, folder] = [(file: string) => fs.readFileSync(file, "utf8"), fs.openSync("out", "r")];
-const client = new Client(parseFleet(read("out/fleet/fleet.json")));
+const client = new Client(parseFleet(readFileSync("out/fleet/fleet.json", "utf8")));
 const backup = client.backup(name, {
+  store: openStore(`out/${device}`),
   credentials: (need) => grant(name, need), // Ask your account service.
-  store: {
-    getItem: (item) => fs.statSync(path(item), { throwIfNoEntry: false }) && read(path(item)),
-    setItem(item, text) {
-      fs.writeFileSync(path("draft"), text, { mode: 0o600, flush: true });
-      fs.renameSync(path("draft"), path(item));
-      fs.fsyncSync(folder); // On a phone, use the keychain.
-    },
-  },
 });
 
 async function getBackIn() {

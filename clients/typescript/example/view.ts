@@ -29,7 +29,7 @@ function log(words: string, tone: Tone, ms?: number): void {
 let step = 0;
 
 /** Shows one screen of the phone, and gives the value of the button that is pressed. */
-function show(screen: string): Promise<string> {
+export function show(screen: string): Promise<string> {
   byId("steps")
     .querySelectorAll("li")
     .forEach((item, at) => {
@@ -50,25 +50,25 @@ function show(screen: string): Promise<string> {
   });
 }
 
-/** `changed` hears the text after each key, and may object to it. */
-export async function askPassword(
+/** `changed` hears the text after each key, and may object to it. Gives nothing if the person leaves. */
+export async function askText(
   screen: string,
   changed: (text: string) => string | undefined,
-): Promise<string> {
+): Promise<string | undefined> {
   const input = byId(screen).querySelector("input")!;
   input.oninput = () => {
     const reason = changed(input.value);
     notify(input.value && reason ? sentence(reason) : "");
   };
-  await show(screen);
-  return input.value;
+  return (await show(screen)) === "leave" ? undefined : input.value;
 }
 
-export async function showChats(chats: string[]): Promise<"change" | "lost"> {
+export async function showChats(chats: string[]): Promise<string> {
   step = Math.max(step, 1);
   for (const form of document.forms) form.reset();
   byId("messages").replaceChildren(...chats.map((chat) => make("li", chat)));
-  if ((await show("chats")) === "change") return "change";
+  const choice = await show("chats");
+  if (choice !== "lost") return choice;
   step = 2;
   byId("messages").replaceChildren();
   byId("device").textContent = "Your new phone";
@@ -77,7 +77,7 @@ export async function showChats(chats: string[]): Promise<"change" | "lost"> {
   return "lost";
 }
 
-export const showLocked = () => show("locked");
+export const typedCode = () => byId("forgot").querySelector("input")!.value;
 
 /** When each request since the tap was made. */
 let requests: number[] = [];

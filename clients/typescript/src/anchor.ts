@@ -26,6 +26,8 @@ export class Anchor {
     { fleet, account }: Owner,
     private readonly verdicts: Verdicts,
     private readonly store?: AnchorStore,
+    /** The app has named no place, so it may never acknowledge. The anchor lasts only until a verdict comes. */
+    private readonly isBrief = false,
   ) {
     this.#name = hash(fleet, account);
     UNSTORED.set(verdicts, (this.#unstored = UNSTORED.get(verdicts) ?? new Set()));
@@ -40,6 +42,8 @@ export class Anchor {
     const anchor = this.#unstored.has(this.#name) ? new Uint8Array(ANCHOR_BYTES) : randomBytes(ANCHOR_BYTES);
     const isMarked = succeeds(() => this.store!.use(this.#name, anchor, mark));
     const stored = this.#read();
+    // That place may never be writable, and with zeros one wrong password would never lock an account.
+    if (!stored && this.isBrief) return undefined;
     if (!stored) this.#unstored.add(this.#name);
     this.#mark = isMarked && stored ? bytesToHex(mark) : "";
     return stored?.subarray(0, ANCHOR_BYTES) ?? new Uint8Array(ANCHOR_BYTES);
@@ -57,6 +61,7 @@ export class Anchor {
     };
     this.verdicts.set(this.#name, release);
     [this.#mark, this.#release] = [undefined, release];
+    if (this.isBrief) release();
   }
 
   acknowledge(): void {

@@ -1,3 +1,4 @@
+export { openStore } from "#platform";
 export { BadAccount, type Account } from "./account.js";
 export type { Backup } from "./backup/backup.js";
 export type { BackupOptions, Grant, Need, SecureStore } from "./backup/options.js";

@@ -35,6 +35,8 @@ export class Session {
   /** A box of release 0.3.0 has met a try under it, so later ones go with no anchor. */
   ticketOfAnOldFleet?: object;
   passwordSetAt?: number;
+  /** No reset replaces a later record. */
+  resetsUpTo = Infinity;
   /** Of the record that last gave a key. */
   versionOfTheKey?: number;
   /** When the app made its call, the bookmark was of its latest write. */
@@ -59,7 +61,7 @@ export class Session {
     this.courier = new Courier(platform, fleet, settings);
     this.tickets = new Tickets(platform, fleet, owner.account, this.courier);
     this.receipts = new Receipts(owner, places);
-    this.anchor = new Anchor(owner, verdicts, places.store?.anchors);
+    this.anchor = new Anchor(owner, verdicts, places.store?.anchors ?? platform.anchors?.(), !places.store);
     this.#terms = newTerms(fleet.stretching);
   }
 

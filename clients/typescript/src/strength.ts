@@ -77,7 +77,7 @@ export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness
   if (isCommon(lower)) {
     return { kind: "common", reason: TOO_COMMON };
   }
-  if (LONG_DASH.test(normalised(password, "nfkc")) || REWRITTEN.some((it) => it.test(typed))) {
+  if (dependsOnTheKeyboard(password)) {
     return { kind: "keyboard", reason: KEYBOARD_BOUND };
   }
   const alphabet = CLASSES.reduce((sum, [members, size]) => sum + (members.test(typed) ? size : 0), 0);
@@ -121,4 +121,9 @@ function isPattern(characters: string[]): boolean {
   const runs = [characters.join(""), characters.toReversed().join("")];
   const repeats = characters.every((character, at) => character === characters[at % 2]);
   return characters.length >= 4 && (repeats || ROWS.some((row) => runs.some((run) => row.includes(run))));
+}
+
+export function dependsOnTheKeyboard(password: string): boolean {
+  const typed = normalised(password, "folded");
+  return LONG_DASH.test(normalised(password, "nfkc")) || REWRITTEN.some((it) => it.test(typed));
 }

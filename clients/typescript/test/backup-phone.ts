@@ -1,11 +1,11 @@
 // The phone of clients/cases/backup.py, whose README has the requests. It runs in Node and in a browser.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { Client, parseFleet, type Backup, type Done, type Setback } from "../src/index.js";
+import { Client, parseFleet, type Backup, type Done, type Field, type Setback } from "../src/index.js";
 
 let backup: Backup;
 
-function begin([fleet, name, script, deadlineMs, checks]: string[]): Done {
+function begin([fleet, name, script, deadlineMs, checks, lockFolder]: string[]): Done {
   const ask = async (...request: unknown[]) =>
     (await (await fetch(`http://${script}`, { method: "POST", body: request.join("\t") })).text())
       .split("\t")
@@ -15,6 +15,7 @@ function begin([fleet, name, script, deadlineMs, checks]: string[]): Done {
     deadlineMs: Number(deadlineMs),
     passwordCheck: checks === "checks",
     store: {
+      lockFolder,
       getItem: async (item) => (await ask("get", item))[0],
       setItem: (item, text) => ask("set", item, text),
     },
@@ -31,6 +32,7 @@ const bytes = (hex: string) => Uint8Array.from(hexToBytes(hex));
 const REQUESTS: Record<string, (...fields: string[]) => Done | Promise<Done | Setback>> = {
   backup: (...fields) => begin(fields),
   prepare: () => backup.prepare().then(() => ({ result: "done" })),
+  typed: (field, text) => (backup.typed(field as Field, text), { result: "done" }),
   status: () => backup.status(),
   keys: () => backup.keys(),
   turn_on: (it) => backup.turnOn(it),

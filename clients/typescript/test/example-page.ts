@@ -14,7 +14,7 @@ import { launch } from "./browser.js";
 
 const PASSWORD = "plum-tree-41";
 
-test("a person sets a password, loses the phone, recovers, and locks the account; the next restarts in every write", async (t) => {
+test("a person sets a password, loses the phone, recovers, locks the account, takes each way back, and restarts in every write", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "hushvault-page-"));
   const shape = ["--sites", "5", "--boxes-per-site", "1", "--rtt-ms", "80"];
   const up = spawn(process.env.HUSHVAULT!, ["up", "--dir", dir, ...shape, "--page", "example/dist"], {
@@ -52,14 +52,16 @@ test("a person sets a password, loses the phone, recovers, and locks the account
       .getByText("Prepared")
       .nth(times - 1)
       .waitFor();
-  const lose = () => page.getByRole("button", { name: "Lose this phone" }).click();
+  const press = (name: string) => page.getByRole("button", { name }).click();
+  const screen = (name: string) => page.getByRole("heading", { name }).waitFor();
+  const lose = () => press("Lose this phone");
   async function submit(password: string, words: string) {
     await field.fill(password);
     await field.press("Enter");
     await notice(words);
   }
 
-  /** The keys must start the stretch, and the tap none. */
+  /** The keys must start the stretch, and the tap only that of the reminder's check. */
   async function typeAndSubmit(password: string, words: string) {
     await field.fill("");
     await page.evaluate("stretched.length = 0");
@@ -68,7 +70,7 @@ test("a person sets a password, loses the phone, recovers, and locks the account
     assert.deepEqual(await page.evaluate("stretched"), texts);
     await field.press("Enter");
     await notice(words);
-    assert.deepEqual(await page.evaluate("stretched"), texts);
+    assert.deepEqual(await page.evaluate("stretched"), [...texts, password]);
   }
 
   await page.addInitScript(`self.stretched = [];
@@ -90,6 +92,14 @@ test("a person sets a password, loses the phone, recovers, and locks the account
         super(self.isOffline || self.lacksScript ? "no-such-script.js" : url, options);
       }
     };`);
+  // WebAuthn wants a name, and not an address.
+  url = url.replace("127.0.0.1", "localhost");
+  const devTools = await tabs.newCDPSession(page);
+  await devTools.send("WebAuthn.enable");
+  const abilities = { hasResidentKey: true, hasUserVerification: true, isUserVerified: true, hasPrf: true };
+  await devTools.send("WebAuthn.addVirtualAuthenticator", {
+    options: { protocol: "ctap2", ctap2Version: "ctap2_1", transport: "internal", ...abilities },
+  });
   await page.goto(url);
   await prepared(1);
   assert.ok(await page.evaluate(() => crossOriginIsolated));
@@ -99,6 +109,7 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await field.fill("x7");
   await notice("add 2 or more characters");
   await typeAndSubmit(PASSWORD, "Your backup is protected.");
+  await screen("Chat with Ben");
   await page.evaluate("self.isOffline = true");
   await lose();
   await notice("Can't sign in");
@@ -116,11 +127,18 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
   if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
 
-  const [otherTab, thirdTab] = [await tabs.newPage(), await tabs.newPage()];
-  for (const tab of [otherTab, thirdTab]) {
-    await tab.goto(url);
-    await tab.getByText("gate code is 4417").waitFor();
+  for (const [typed, words] of [
+    ["plum-tree-14", "That is not your password"],
+    [PASSWORD, "You remember it"],
+  ]) {
+    await press("Do I remember it?");
+    await screen("Do you remember it?");
+    await submit(typed!, words!);
   }
+  await press("Show the recovery code");
+  await notice("Write this down");
+  const code = /HV\S+/.exec((await page.getByRole("status").textContent())!)![0];
+  await screen("Chat with Ben");
 
   await page.evaluate("self.lacksScript = true");
   await lose();
@@ -128,7 +146,7 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await submit(PASSWORD, "The script that stretches passwords did not run");
   await page.evaluate("self.lacksScript = false");
   for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `. ${left} tr`);
-  await page.getByText("This backup is gone").waitFor();
+  await screen("Another way back");
 
   /** The write takes effect, and the page ends before it hears so. */
   async function submitAndRestart(password: string) {
@@ -146,27 +164,19 @@ test("a person sets a password, loses the phone, recovers, and locks the account
     await page.reload();
   }
 
-  await page.getByRole("button", { name: "Start again" }).click();
-  await page.getByText("Protect your backup").waitFor();
+  await field.fill(code.toLowerCase());
+  await press("Use the code");
+  await screen("Start again");
   await submitAndRestart("medlar-row-91");
-  const stored = () => page.evaluate<object>("({ ...localStorage })");
-  const before = await stored();
-  await thirdTab.getByRole("button", { name: "Lose this phone" }).click();
-  await thirdTab.getByRole("button", { name: "Start again" }).click();
-  await thirdTab.getByText("Protect your backup").waitFor();
-  const after = await stored();
-  assert.deepEqual(
-    { ...after, ...before },
-    after,
-    "a tab of the old name has changed what the new one stored",
-  );
   await notice("Your last password was not confirmed.");
   await submit("quince-hedge-73", "Your backup is protected.");
   await page.getByRole("button", { name: "Change the password" }).click();
+  await screen("Change your password");
   await submitAndRestart("kiwi-boat-93");
   await notice("Your last password was not confirmed.");
   await submit(PASSWORD, "Your backup is protected.");
   await lose();
+  await screen("Restore your chats");
   await page.reload();
   await field.waitFor();
   assert.equal(await page.locator("#left").textContent(), "?", "it has heard no count yet");
@@ -174,10 +184,21 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "10");
 
-  // It was opened under the first name, which is locked.
-  await otherTab.getByRole("button", { name: "Change the password" }).click();
-  await otherTab.locator("input:visible").fill("kiwi-boat-93");
-  await otherTab.keyboard.press("Enter");
-  await otherTab.getByText("This backup is gone").waitFor({ timeout: 120_000 });
+  await press("Add a passkey");
+  await notice("Your passkey can now");
+  await lose();
+  await press("I forgot it");
+  await press("Use a passkey");
+  await screen("Change your password");
+  await submit("kiwi-boat-93", "Your new password is set.");
+  await page.getByText("gate code is 4417").waitFor();
+
+  await lose();
+  await press("I forgot it");
+  await press("Start again");
+  await screen("Start again");
+  await submit("sloe-lane-58", "Your new backup is protected.");
+  await screen("Chat with Ben");
+  assert.equal(await page.getByText("gate code").count(), 0);
   assert.deepEqual(errors, []);
 });

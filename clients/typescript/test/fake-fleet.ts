@@ -199,6 +199,7 @@ export class FakeFleet {
 
   readonly #platform: Platform = {
     multiplexes: true,
+    anchors: undefined,
     whenShown: (then) => void this.unshown.push(then),
     spareStorage: () => this.sessionStorage,
     now: () => this.now,

@@ -58,10 +58,11 @@ test("only the passkey that wrapped a key gives it back", async (t) => {
   /** Each script has a `Backup` of its own, on the page's storage. */
   const run = (script: string) =>
     page.evaluate(`(async () => {
-      const { Client, parseFleet } = await import("/index.js");
+      const { Client, openStore, parseFleet } = await import("/index.js");
       const { createPasskey, passkeySecret } = await import("/passkey.js");
       const backup = new Client(parseFleet(${JSON.stringify(readFileSync(join(dir, "fleet.json"), "utf8"))})).backup("ana", {
-        store: localStorage,
+        store: openStore("keys"),
+        deadlineMs: 120_000,
         credentials: () => ({ credentials: "${hushvault("", "token", "ana")}" }),
       });
       ${script};
@@ -75,7 +76,8 @@ test("only the passkey that wrapped a key gives it back", async (t) => {
   const wrapped = (await run(
     `return (await backup.wrapForPasskey(await passkeySecret())).wrapped`,
   )) as string;
-  await run("localStorage.clear()");
+  await run(`indexedDB.deleteDatabase("hushvault.keys")`);
+  assert.deepEqual(await run(`return (await backup.keys()).keys`), []);
   const restore = `(await backup.restoreWithPasskey("${wrapped}", await passkeySecret()))`;
   assert.deepEqual(await run(`return [...${restore}.key]`), key);
   assert.equal(await run(`return (await backup.changePassword("pear-orchard-77")).result`), "done");

@@ -30,7 +30,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let mut batch = match (&args.dir, &args.fleet) {
         #[cfg(feature = "lab")]
         (Some(dir), _) => hushvault_lab::batch::on(&hushvault_lab::folder::Folder::at(dir)?)?,
-        (_, Some(fleet)) => Batch::new(Client::new(files::read_edited(fleet)?)?),
+        (_, Some(fleet)) => Batch::new(Client::new(files::read_edited(fleet)?)?.for_many_devices()),
         _ => bail!("give --dir or --fleet"),
     };
     batch.rate = args.rate;

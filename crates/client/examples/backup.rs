@@ -6,28 +6,11 @@
 //! cargo run -p hushvault-client --example backup -- fleet/fleet.json ana
 //! ```
 
-use std::collections::HashMap;
-use std::sync::Mutex;
-use std::{env, fs, io};
+use std::{env, fs};
 
 use anyhow::{Result, bail, ensure};
-use hushvault_client::backup::SecureStore;
+use hushvault_client::backup::FolderStore;
 use hushvault_client::{Client, Credentials, FleetFile, Password};
-
-/// A real app uses the phone's keychain, which outlives the process.
-#[derive(Default)]
-struct Keychain(Mutex<HashMap<String, String>>);
-
-impl SecureStore for Keychain {
-    fn get(&self, item: &str) -> io::Result<Option<String>> {
-        Ok(self.0.lock().unwrap().get(item).cloned())
-    }
-
-    fn set(&self, item: &str, text: &str) -> io::Result<()> {
-        self.0.lock().unwrap().insert(item.into(), text.into());
-        Ok(())
-    }
-}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
@@ -37,11 +20,13 @@ async fn main() -> Result<()> {
     let client = Client::new(FleetFile::from_json(fs::read(fleet)?)?)?;
     // A real app asks its account service.
     let credentials = async |_| Ok(env::var("HUSHVAULT_TOKEN")?.parse::<Credentials>()?.into());
-    let phone = || client.backup(name, Keychain::default(), credentials);
+    // And keeps its keys in one private folder, or in the phone's keychain.
+    let scratch = tempfile::tempdir()?;
+    let phone = |it| client.backup(name, FolderStore::new(scratch.path().join(it)), credentials);
 
-    let on = phone().turn_on(Password::new("plum-tree-41")).await?;
+    let on = phone("old").turn_on(Password::new("plum-tree-41")).await?;
 
-    let mut new_phone = phone();
+    let mut new_phone = phone("new");
     new_phone.prepare().await; // When the password screen appears.
     for typed in ["plum-tree-14", "plum-tree-41"] {
         match new_phone.restore(Password::new(typed)).await {

@@ -48,6 +48,14 @@ impl Pace<'_> {
     };
 }
 
+/// A thread for each further lane that has a core. If none can be started, the caller's does it all.
+#[cfg(feature = "driver")]
+pub fn helpers_on(cores: usize) -> Option<ThreadPool> {
+    let threads = cores.min(Stretching::STANDARD.lanes as usize);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads - 1);
+    (threads > 1).then(|| pool.build().ok())?
+}
+
 /// The working memory. It serves for one stretch after another, since fresh pages are slow at their first touch.
 #[derive(Default)]
 pub struct Memory(Option<MmapMut>);

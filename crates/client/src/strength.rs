@@ -110,7 +110,7 @@ impl Strength {
 
 /// Whether the same keys give another folded text when smart punctuation is turned on or off, or speaks another
 /// language. No spelling can join those texts: see `journal/smart-punctuation.md`.
-fn depends_on_the_keyboard(password: &Password) -> bool {
+pub(crate) fn depends_on_the_keyboard(password: &Password) -> bool {
     let text = password.expose();
     // Within a word it is an apostrophe in every language. Elsewhere it may become any single quotation mark.
     let is_a_quote = |(at, _)| {

@@ -107,10 +107,11 @@ impl Server {
 
     async fn content(&self, request: Request<Incoming>) -> Result<(&'static str, Vec<u8>)> {
         // Otherwise any web site could point its own name here, and read credentials.
-        let is_for_us = request
-            .headers()
-            .get(HOST)
-            .is_some_and(|host| *host == self.address.to_string());
+        let is_for_us = request.headers().get(HOST).is_some_and(|host| {
+            // A passkey needs a name.
+            *host == self.address.to_string()
+                || *host == format!("localhost:{}", self.address.port())
+        });
         ensure!(is_for_us, "open http://{}/", self.address);
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/fleet.json") => {

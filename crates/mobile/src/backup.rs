@@ -1,6 +1,7 @@
 //! `Backup`, shared between an app's threads. As in `session.rs`, the app's own coroutine or task polls each call.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Arc, PoisonError};
 
 use hushvault_client::backup::{self as rust, AppError, Need, Next, On};
@@ -20,6 +21,36 @@ pub trait SecureStore: Send + Sync {
 
     /// Replaces the item whole or not at all, and returns once that is durable.
     fn set_item(&self, item: String, text: String) -> Result<(), CallbackError>;
+
+    /// A folder that every user of this store can write, for the lock by which their calls take turns. It gets no
+    /// secret. Give none only if no two `Backup`s ever make calls on the store at once.
+    fn lock_folder(&self) -> Option<String>;
+}
+
+/// Files that only the app can read. They are not encrypted, so keep the folder out of the device's own backups.
+#[uniffi::export]
+pub fn folder_store(path: String) -> Arc<dyn SecureStore> {
+    Arc::new(Folder(rust::FolderStore::new(&path), path))
+}
+
+struct Folder(rust::FolderStore, String);
+
+impl SecureStore for Folder {
+    fn get_item(&self, item: String) -> Result<Option<String>, CallbackError> {
+        Ok(rust::SecureStore::get(&self.0, &item)?)
+    }
+
+    fn set_item(&self, item: String, text: String) -> Result<(), CallbackError> {
+        Ok(rust::SecureStore::set(
+            &self.0,
+            &item,
+            &Zeroizing::new(text),
+        )?)
+    }
+
+    fn lock_folder(&self) -> Option<String> {
+        Some(self.1.clone())
+    }
 }
 
 /// The account service's answer.
@@ -51,6 +82,13 @@ pub enum CallbackError {
 impl From<uniffi::UnexpectedUniFFICallbackError> for CallbackError {
     fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
         let reason = error.reason;
+        Self::Failed { reason }
+    }
+}
+
+impl From<io::Error> for CallbackError {
+    fn from(error: io::Error) -> Self {
+        let reason = error.to_string();
         Self::Failed { reason }
     }
 }
@@ -222,10 +260,12 @@ impl RawBackupCall {
             Self::TurnOff => (backup.turn_off(password(text)).await).map(|()| of_keys(vec![]))?,
             Self::RecoveryCode => of_text(backup.recovery_code().await?.to_string()),
             Self::RestoreWithCode => {
-                of_keys(vec![backup.restore_with_code(&Zeroizing::new(text))?])
+                of_keys(vec![backup.restore_with_code(&Zeroizing::new(text)).await?])
             }
             Self::WrapForPasskey => of_text(backup.wrap_for_passkey(secret?).await?),
-            Self::RestoreWithPasskey => of_keys(vec![backup.restore_with_passkey(&text, secret?)?]),
+            Self::RestoreWithPasskey => {
+                of_keys(vec![backup.restore_with_passkey(&text, secret?).await?])
+            }
         })
     }
 }
@@ -267,5 +307,9 @@ impl rust::SecureStore for Store {
 
     fn set(&self, item: &str, text: &str) -> io::Result<()> {
         (self.0.set_item(item.into(), text.into())).map_err(io::Error::other)
+    }
+
+    fn lock_folder(&self) -> Option<PathBuf> {
+        self.0.lock_folder().map(Into::into)
     }
 }

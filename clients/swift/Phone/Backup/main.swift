@@ -11,8 +11,14 @@ import FoundationNetworking
 /// The script is both the secure store and the account service.
 final class Script: SecureStore {
     let url: URL
+    let locks: String
 
-    init(_ address: String) { url = URL(string: "http://\(address)/")! }
+    init(_ address: String, _ locks: String) {
+        url = URL(string: "http://\(address)/")!
+        self.locks = locks
+    }
+
+    func lockFolder() -> String? { locks }
 
     func ask(_ fields: String...) throws -> [String] {
         var request = URLRequest(url: url)
@@ -41,7 +47,7 @@ func shown(_ key: Data) -> String { key.map { String(format: "%02x", $0) }.joine
 func shown(_ on: On) -> String { "\(shown(on.key)) \(on.guessesLeft)" }
 
 func begin(_ fields: [String]) throws -> Backup {
-    let (script, options) = (Script(fields[3]), Options(site: 0, deadlineMs: UInt32(fields[4])))
+    let (script, options) = (Script(fields[3], fields[6]), Options(site: 0, deadlineMs: UInt32(fields[4])))
     return Backup(
         client: try Client(fleetJson: fields[1]), name: fields[2], store: script, options: options, passwordCheck: fields[5] == "checks",
         credentials: { startOver in
@@ -54,6 +60,7 @@ func obey(_ backup: Backup, _ request: String, _ first: String, _ second: String
     switch request {
     case "backup": break
     case "prepare": await backup.prepare()
+    case "typed": backup.typed(first == "new" ? .new : .current, text: second)
     case "status": return shown(try await backup.status())
     case "keys": return try await backup.keys().map(shown).joined(separator: " ")
     case "turn_on": return shown(try await backup.turnOn(password: first))

@@ -6,6 +6,7 @@
 // 2. A password is set by an enrollment or a reset, which cost no guess. Only `restore` and `turnOff` try one.
 // 3. A write is noted before it leaves. Until a later one succeeds, no password that it may have replaced is tried.
 // 4. A key is said to be in force, or a password right, only while the vault has the record that showed it.
+// 5. A reset or a new start replaces only the record that this device has seen.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { GO_ON_MOVING, MAY_HOLD } from "../account.js";
@@ -14,7 +15,7 @@ import { hiding } from "../outcome.js";
 import type { Field } from "../typing.js";
 import { approves } from "./check.js";
 import { Door } from "./door.js";
-import { setPassword } from "./passwords.js";
+import { setPassword, startOver } from "./passwords.js";
 import { Halt, keyOf, on, restored, setbackIn } from "./results.js";
 import type { Done, On, Restored, Setback } from "./results.js";
 import { codeFor, keyInCode, unwrap, wrap } from "./spare-key.js";
@@ -40,7 +41,7 @@ export class Backup {
   async prepare(options?: CallOptions): Promise<void> {
     if (this.#isBusy || this.#preparing) return;
     const door = this.#door;
-    const opening = door.item.inTurn(async () => door.openTheScreen(await door.visit({}, options)));
+    const opening = door.inTurn(async () => door.openTheScreen(await door.visit({}, options)), options);
     this.#preparing = opening.catch(() => {}).finally(() => (this.#preparing = undefined));
     await opening.then(({ account }) => account.prepare(options), setbackIn);
   }
@@ -52,7 +53,7 @@ export class Backup {
 
   /** Gives the key to encrypt under. Call it before each upload, since another device may have replaced the key. */
   status(options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() => this.#inForce(options).then((it) => on(it.key, it.guessesLeft)));
+    return this.#alone(options, () => this.#inForce(options).then((it) => on(it.key, it.guessesLeft)));
   }
 
   /** Every key that this device has held, the latest first, to open what was uploaded earlier. It sends nothing. */
@@ -63,42 +64,38 @@ export class Backup {
 
   /** Puts a new key under this password. If the vault has a key that this device holds, that one gets the password. */
   turnOn(password: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() => setPassword(this.#door, password, {}, true, options));
+    return this.#alone(options, () => setPassword(this.#door, password, {}, true, options));
   }
 
   /** It needs the key and not the old password, so it costs no guess, and also replaces a forgotten one. */
   changePassword(newPassword: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() => setPassword(this.#door, newPassword, {}, false, options));
+    return this.#alone(options, () => setPassword(this.#door, newPassword, {}, false, options));
   }
 
   /**
    * As `turnOn`. But if the account is locked, or this device lacks its key, the account service is asked to
    * **destroy the vault's key**, and a new one takes its place.
+   *
+   * If another device has set a password since this one looked, or since a `startOver` that did not finish, it destroys
+   * nothing, and gives `newer_backup`. The next call then goes on.
    */
   startOver(newPassword: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() =>
-      setPassword(this.#door, newPassword, {}, true, options).catch(async (error: unknown) => {
-        if (!["locked", "no_key", "too_many_changes"].includes(setbackIn(error).code)) throw error;
-        const { generation } = await this.#door.item.load();
-        if (options?.signal?.aborted) throw error;
-        return setPassword(this.#door, newPassword, { startOver: generation }, true, options);
-      }),
-    );
+    return this.#alone(options, () => startOver(this.#door, newPassword, options));
   }
 
   /** Gets the key from the vault. A wrong password costs a guess. */
   restore(password: string, options?: CallOptions): Promise<On | Setback> {
-    return this.#alone(() => restore(this.#door, password, options));
+    return this.#alone(options, () => restore(this.#door, password, options));
   }
 
   /** Erases the vault's key. A wrong password costs a guess. */
   turnOff(password: string, options?: CallOptions): Promise<Done | Setback> {
-    return this.#alone(() => turnOff(this.#door, password, options).then(() => DONE));
+    return this.#alone(options, () => turnOff(this.#door, password, options).then(() => DONE));
   }
 
   /** Says whether this is the password in force. The password stays on the device, so a miss costs no guess. */
   checkPassword(password: string, options?: CallOptions): Promise<Done | Setback> {
-    return this.#alone(async () => {
+    return this.#alone(options, async () => {
       const { check } = await this.#inForce(options);
       if (!check || !this.#door.options.passwordCheck) throw new Halt("no_check");
       if (await approves(this.#door, check, password, options)) return DONE;
@@ -108,7 +105,7 @@ export class Backup {
 
   /** The key in force, for the person to write down. */
   recoveryCode(options?: CallOptions): Promise<(Done & { recoveryCode: string }) | Setback> {
-    return this.#alone(async () => {
+    return this.#alone(options, async () => {
       const { key } = await this.#inForce(options);
       return hiding("recoveryCode", { ...DONE, recoveryCode: codeFor(keyOf(key)) });
     });
@@ -116,7 +113,7 @@ export class Backup {
 
   /** It sends nothing, so it works after a lockout too. Go on with `changePassword`. */
   restoreWithCode(typed: string): Promise<Restored | Setback> {
-    return this.#alone(() => this.#keep(keyInCode(typed), "mistyped_code"));
+    return this.#alone({}, () => this.#keep(keyInCode(typed), "mistyped_code"));
   }
 
   /** The key in force under the output of a passkey's PRF, as text that any server may keep. */
@@ -124,7 +121,7 @@ export class Backup {
     secret: BufferSource,
     options?: CallOptions,
   ): Promise<(Done & { wrapped: string }) | Setback> {
-    return this.#alone(async () => {
+    return this.#alone(options, async () => {
       const bytes = secretIn(secret);
       return { ...DONE, wrapped: wrap(keyOf((await this.#inForce(options)).key), bytes) };
     });
@@ -132,7 +129,7 @@ export class Backup {
 
   /** As `restoreWithCode`. */
   restoreWithPasskey(wrapped: string, secret: BufferSource): Promise<Restored | Setback> {
-    return this.#alone(() => this.#keep(unwrap(wrapped, secretIn(secret)), "other_passkey"));
+    return this.#alone({}, () => this.#keep(unwrap(wrapped, secretIn(secret)), "other_passkey"));
   }
 
   async #keep(
@@ -165,12 +162,15 @@ export class Backup {
   }
 
   /** One call at a time, so that a double click is not two guesses. */
-  async #alone<T extends Done>(work: () => Promise<T>): Promise<T | Setback> {
+  async #alone<T extends Done>(
+    options: CallOptions | undefined,
+    work: () => Promise<T>,
+  ): Promise<T | Setback> {
     if (this.#isBusy) return new Halt("busy").setback;
     this.#isBusy = true;
     try {
       await this.#preparing;
-      return await this.#door.item.inTurn(work);
+      return await this.#door.inTurn(work, options);
     } catch (error) {
       return setbackIn(error);
     } finally {

@@ -4,14 +4,14 @@ import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { ANCHOR_AT, BadAccount, PRESENT, type Account, type Present } from "../account.js";
 import type { Client } from "../client.js";
 import { nameOf } from "../generations.js";
-import type { CallOptions } from "../options.js";
+import { withDefaults, type CallOptions } from "../options.js";
 import type { Outcome } from "../outcome.js";
-import type { Platform } from "../platform/platform.js";
+import { clock, onAbort, type Platform } from "../platform/platform.js";
 import type { Fleet } from "../protocol/fleet.js";
 import { join } from "../protocol/primitives.js";
 import type { BackupOptions, Grant, Need } from "./options.js";
 import { Halt, setbackIn } from "./results.js";
-import { GONE, Item, withNoRecord, type State, type Write } from "./state.js";
+import { GONE, Item, withNoRecord, type Seen, type State, type Write } from "./state.js";
 
 const REFRESH_AFTER_MS = 24 * 3_600_000;
 
@@ -38,6 +38,8 @@ export class Door {
    * again, which is then no second guess.
    */
   screen?: Screen;
+  /** At the latest look. */
+  seen?: Seen;
   readonly item: Item;
   #refreshedAt = -Infinity;
 
@@ -48,6 +50,15 @@ export class Door {
     readonly options: BackupOptions,
   ) {
     this.item = new Item(options.store, name);
+  }
+
+  /** It waits for another process's or tab's call until the deadline, or the signal. */
+  async inTurn<T>(work: () => Promise<T>, { signal }: CallOptions = {}): Promise<T> {
+    const wait = new AbortController();
+    const giveUp = () => wait.abort();
+    const cancel = clock.after(withDefaults(this.options).deadlineMs, giveUp);
+    onAbort(signal, giveUp, wait.signal);
+    return this.item.inTurn(wait.signal, work).finally(() => (cancel(), giveUp()));
   }
 
   async visit(need: Need, { signal }: CallOptions = {}): Promise<Visit> {
@@ -102,9 +113,12 @@ export class Door {
     const isGone = status.result === "no_account" || status.result === "locked";
     if (isGone && (visit.state.unfinished === "erasure" || (visit.state.confirmed?.version ?? GONE) !== GONE))
       visit.state = await this.item.update(withNoRecord);
+    const { generation } = visit.state;
+    if (isGone) this.seen = { generation, version: GONE };
     if (status.result !== "active" && status.result !== "no_account") throw new Halt(status);
     const present = await account[PRESENT](visit);
     if ("result" in present) throw new Halt(present);
+    this.seen = { generation, version: present.version };
     return { ...present, guessesLeft: status.result === "active" ? status.guessesLeft : undefined };
   }
 

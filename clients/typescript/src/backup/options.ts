@@ -8,6 +8,11 @@ export type SecureStore = {
   getItem(item: string): string | null | undefined | Promise<string | null | undefined>;
   /** Replaces the item whole or not at all, and ends once that is durable. */
   setItem(item: string, text: string): unknown;
+  /**
+   * In Node, a folder that all processes on this store name, so that their calls take turns. Without it they must make
+   * no calls at once, or one could drop the other's key. A browser's tabs take turns by themselves.
+   */
+  lockFolder?: string;
 };
 
 /**

@@ -31,10 +31,22 @@ const CAUSES = {
   not_the_password: ["retype", "that is not the password; no guess was spent"],
   mistyped_code: ["retype", "that is not a recovery code; check it for a typo"],
   other_passkey: ["retype", "that passkey does not open this copy of the key; choose another"],
+  check_keyboard: [
+    "retype",
+    "the keyboard may have added a space or changed a sign; no guess was spent, so check the password and send it again",
+  ],
   no_key: ["restore", "this device does not hold the backup's key; restore it"],
   changed_elsewhere: [
     "restore",
     "the backup was changed on another device; restore it, or set a new password",
+  ],
+  overtaken_password: [
+    "restore",
+    "another device changed the backup first, so this password is not in force",
+  ],
+  newer_backup: [
+    "restore",
+    "another device may have set a password since, so nothing was destroyed; restore with that one, or start over again",
   ],
   no_backup: ["set_password", "there is no backup; set a password to turn it on"],
   backup_gone: [

@@ -1,5 +1,6 @@
 // All that a `Backup` stores, as one item of JSON. Every library writes the same: see docs/protocol.md.
 
+import { inTurn } from "#platform";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Present } from "../account.js";
 import { isValidCost } from "../protocol/fleet.js";
@@ -58,10 +59,27 @@ export type State = {
   unfinished: Write | null;
   /** By it the fleet knows a typo that this device has tried before. It is made once, and is no secret. */
   anchor: string | null;
+  /** The backup that an unfinished `startOver` may destroy. */
+  given_up?: Seen | null;
+  /** A try has been refused for text that a keyboard may have changed, and no key has come since. */
+  warned?: boolean;
 };
+
+/** A backup as this device found it. With no `version`, only the generation is known. */
+export type Seen = { generation: number; version: number | null };
+
+export const covers = (it: Seen, now: Seen): boolean =>
+  it.generation === now.generation && (it.version ?? now.version) === now.version;
 
 export const keeping = ({ keys }: State, key: string): Partial<State> => ({
   keys: [key, ...keys.filter((it) => it !== key)],
+});
+
+export const confirming = (state: State, confirmed: Confirmed): Partial<State> => ({
+  ...keeping(state, confirmed.key),
+  confirmed,
+  given_up: null,
+  warned: false,
 });
 
 /** The vault has no record. The keys stay, and so does the doubt about an enrollment, which may yet arrive. */
@@ -81,10 +99,14 @@ export class Item {
     this.#name = `hushvault.backup.${hash(name)}`;
   }
 
-  /** A browser's tabs share its store, so they take turns. */
-  async inTurn<T>(work: () => Promise<T>): Promise<T> {
-    const locks = (globalThis.navigator as Navigator | undefined)?.locks;
-    return locks ? await locks.request(this.#name, work) : work();
+  /** No other `Backup` makes a call on this item meanwhile. `until` ends the wait for one that does. */
+  async inTurn<T>(until: AbortSignal, work: () => Promise<T>): Promise<T> {
+    let hasBegun = false;
+    try {
+      return await inTurn(this.#name, this.store.lockFolder, until, () => ((hasBegun = true), work()));
+    } catch (error) {
+      throw hasBegun ? error : until.aborted ? new Halt("busy") : new Halt("not_saved", error);
+    }
   }
 
   async load(): Promise<State> {
@@ -122,7 +144,16 @@ const isNameOrNone = (it: unknown) =>
   (it ?? null) === null || (typeof it === "string" && /^[0-9a-f]{32}$/.test(it));
 const isCount = (it: number) => Number.isSafeInteger(it) && it >= 0;
 
-function isSound({ format, generation, keys, confirmed: it, unfinished, anchor }: State): boolean {
+function isSound({
+  format,
+  generation,
+  keys,
+  confirmed: it,
+  unfinished,
+  anchor,
+  given_up,
+  warned,
+}: State): boolean {
   const isCheck = (check: Check | null) =>
     check === null ||
     ([check.salt, check.hash].every(isHex) && isValidCost(check.cost) && typeof check.folded === "boolean");
@@ -130,6 +161,8 @@ function isSound({ format, generation, keys, confirmed: it, unfinished, anchor }
     format === FORMAT &&
     isCount(generation) &&
     keys.every(isHex) &&
+    (!given_up || [given_up.generation, given_up.version ?? 0].every(isCount)) &&
+    typeof (warned ?? false) === "boolean" &&
     (anchor === null || isHex(anchor)) &&
     [null, "password", "erasure"].includes(unfinished) &&
     (it === null ||

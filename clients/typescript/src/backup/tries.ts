@@ -3,15 +3,17 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { GOT_ITS_KEY_AT, PARKED, PRESENT, SPELLING, type Present } from "../account.js";
 import type { CallOptions } from "../options.js";
+import { dependsOnTheKeyboard } from "../strength.js";
 import { checkOf } from "./check.js";
 import type { Door, Sight, Visit } from "./door.js";
 import { Halt, instead, on, setbackIn, type On } from "./results.js";
-import { confirmedAt, keeping, mayBe, withNoRecord, type State } from "./state.js";
+import { confirmedAt, confirming, mayBe, withNoRecord, type State } from "./state.js";
 
 /** For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes. */
 const READY_FOR_MS = 120_000;
 
 export async function restore(door: Door, password: string, options?: CallOptions): Promise<On> {
+  await mindTheKeyboard(door, password);
   const ready = door.screen?.ready;
   if (ready && Math.abs(Date.now() - ready.since) < READY_FOR_MS) {
     mayTry(await door.item.load());
@@ -51,6 +53,7 @@ async function recoverAndMove(
 }
 
 export async function turnOff(door: Door, password: string, options?: CallOptions): Promise<void> {
+  await mindTheKeyboard(door, password);
   const { visit, sight } = await beginATry(door, options);
   door.screen!.ready = undefined;
   if (sight.guessesLeft !== undefined) {
@@ -59,8 +62,15 @@ export async function turnOff(door: Door, password: string, options?: CallOption
     if (outcome.result !== "erased" && outcome.result !== "no_account")
       throw await door.failedWrite(outcome, visit.state.unfinished);
   }
-  await door.item.update((it) => ({ ...withNoRecord(it), confirmed: null }));
+  await door.item.update((it) => ({ ...withNoRecord(it), confirmed: null, warned: false }));
   door.screen = undefined;
+}
+
+/** Only release 0.3.0 and earlier could set such a password. So it is refused once, and then tried as it is. */
+async function mindTheKeyboard({ item }: Door, password: string): Promise<void> {
+  if (!dependsOnTheKeyboard(password) || (await item.load()).warned) return;
+  await item.update(() => ({ warned: true }));
+  throw new Halt("check_keyboard");
 }
 
 async function beginATry(door: Door, options?: CallOptions): Promise<{ visit: Visit; sight: Sight }> {
@@ -84,6 +94,6 @@ async function recover(door: Door, password: string, before: Present, options?: 
     await checkOf(door, password, screen.account[SPELLING], options),
   ];
   const confirmed = confirmedAt(key, before, screen.account[GOT_ITS_KEY_AT](before) ? check : null);
-  await door.item.update((it) => ({ ...keeping(it, key), confirmed }));
+  await door.item.update((it) => confirming(it, confirmed));
   return on(key, outcome.guessesLeft);
 }

@@ -82,9 +82,13 @@ export function durable(storage: Storage): Items | undefined {
 }
 
 /** Settles once the transaction is on the disk. The database is open no longer, so that it can be cleared or upgraded. */
-async function transact<T>(mode: IDBTransactionMode, work: (table: IDBObjectStore) => T): Promise<T> {
+export async function transact<T>(
+  mode: IDBTransactionMode,
+  work: (table: IDBObjectStore) => T,
+  name = DATABASE,
+): Promise<T> {
   const database = await new Promise<IDBDatabase>((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE, 1);
+    const opening = indexedDB.open(name, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
     opening.onsuccess = () => resolve(opening.result);
     opening.onerror = () => reject(opening.error!);

@@ -1,8 +1,11 @@
 import { sealOpen, type SealedCall } from "../protocol/envelope.js";
+import { storeIn } from "../store.js";
 import { durable } from "./browser-items.js";
 import { SHOWN_WITHIN_MS, clock, type Platform } from "./platform.js";
 import { stretcher } from "./stretcher.js";
 import type { Reply } from "./worker.js";
+
+export { inTurn, openStore } from "./browser-store.js";
 
 const startWorker = () => new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" });
 
@@ -55,11 +58,21 @@ function whenShown(then: () => void): void {
   else setTimeout(then, SHOWN_WITHIN_MS);
 }
 
+/** A page may be denied `localStorage`, and then to name it throws. */
+const anchors = () =>
+  storeIn({
+    keys: () => [],
+    getItem: (key) => localStorage.getItem(key),
+    setItem: (key, value) => localStorage.setItem(key, value),
+    removeItem: (key) => localStorage.removeItem(key),
+  }).anchors;
+
 export function platformFor(_gatewayRoots?: string): Platform {
   return {
     ...clock,
     multiplexes: true,
     durable,
+    anchors,
     whenShown,
     spareStorage: () => sessionStorage,
     ...stretching,

@@ -108,11 +108,11 @@ function untell(path: string, note: string, kept?: string): void {
       fs.rmSync(join(path, name), { force: true });
 }
 
-function syncFolder(path: string): void {
+export function syncFolder(path: string): void {
   if (process.platform !== "win32") sync(fs.openSync(path, "r"));
 }
 
-function sync(file: number, text?: string): void {
+export function sync(file: number, text?: string): void {
   try {
     if (text) fs.writeFileSync(file, text);
     fs.fsyncSync(file);

@@ -4,7 +4,7 @@ import type { SealedCall } from "../protocol/envelope.js";
 import type { Fleet, Stretching } from "../protocol/fleet.js";
 import type { Open } from "../protocol/messages.js";
 import type { Job } from "../protocol/password.js";
-import type { Items, Store } from "../store.js";
+import type { AnchorStore, Items, Store } from "../store.js";
 
 export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 
@@ -22,6 +22,8 @@ export type Platform = {
   sealOpen?(fleet: Pick<Fleet, "id" | "key">, open: Open): Promise<SealedCall>;
   /** A browser has no folders. */
   folder?(path: string): Store;
+  /** For an account that has been given no place for receipts. */
+  anchors?: () => AnchorStore;
   /** The storage's items, kept so that they outlast a crash, unless the platform has no such way for that storage. */
   durable?(storage: Storage): Items | undefined;
   /** Calls back once the app has had time to show the result that it is being given, and has not failed. */

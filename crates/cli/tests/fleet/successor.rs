@@ -42,6 +42,10 @@ impl SecureStore for Keychain {
         self.0.lock().unwrap().insert(item.into(), text.into());
         Ok(())
     }
+
+    fn lock_folder(&self) -> Option<std::path::PathBuf> {
+        None
+    }
 }
 
 impl Fleets {

@@ -43,10 +43,16 @@ impl Check {
         };
         let hash = tokio::task::spawn_blocking(move || {
             let (text, mut memory) = (password.spelt(spelling).as_bytes(), Memory::default());
-            let hash = argon2id::wiping_stack(|| {
-                argon2id::hash(text, &salt, cost, &mut memory, Pace::ALONE)
-            });
-            memory.wipe(None);
+            let helpers =
+                argon2id::helpers_on(std::thread::available_parallelism().map_or(1, usize::from));
+            let pace = Pace {
+                helpers: helpers.as_ref(),
+                is_awaited: &|| true,
+                ..Pace::ALONE
+            };
+            let hash =
+                argon2id::wiping_stack(|| argon2id::hash(text, &salt, cost, &mut memory, pace));
+            memory.wipe(helpers.as_ref());
             hash.expect("nothing stops it")
         });
         hash.await.expect("there is memory for stretching")

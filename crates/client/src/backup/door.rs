@@ -1,6 +1,7 @@
 //! A `Backup`'s way to the vault: credentials, the generation, the fleet's file, and a first look at the account.
 
 use std::error::Error;
+use std::fs::File;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::setback::{Cause, Setback};
-use super::state::{Anchor, GONE, Item, State, Write};
+use super::state::{Anchor, GONE, Item, Seen, State, Write};
 use crate::driver::Present;
 use crate::generation::unchecked_name;
 use crate::{Account, AccountId, Client, Credentials, Obstacle, Options, Outcome};
@@ -55,6 +56,8 @@ pub(super) struct Door {
     pub credentials: Box<dyn FnMut(Need) -> Granting + Send + Sync>,
     pub tell: Arc<dyn Fn(Obstacle) + Send + Sync>,
     pub refreshed_at: Option<Instant>,
+    /// At the latest look.
+    pub seen: Option<Seen>,
 }
 
 /// One call's name and credentials, and what was stored when it began.
@@ -73,6 +76,11 @@ pub(super) struct Sight {
 }
 
 impl Door {
+    /// No other `Backup` makes a call on this item until the result is dropped.
+    pub async fn turn(&self) -> Result<Option<File>, Setback> {
+        self.item.lock(self.options.deadline).await
+    }
+
     pub async fn visit(&mut self, need: Need) -> Result<Visit, Setback> {
         let mut state = self.item.load()?;
         if state.anchor.is_none() {
@@ -122,12 +130,26 @@ impl Door {
         Ok(account)
     }
 
-    pub async fn look(&self, account: &mut Account, visit: &mut Visit) -> Result<Sight, Setback> {
+    pub async fn look(
+        &mut self,
+        account: &mut Account,
+        visit: &mut Visit,
+    ) -> Result<Sight, Setback> {
         let status = account.status().await;
         let is_erasing = visit.state.unfinished == Some(Write::Erasure);
         let is_gone = matches!(status, Outcome::NoAccount | Outcome::Locked);
         if is_gone && (is_erasing || (visit.state.confirmed.iter()).any(|it| it.version != GONE)) {
             visit.state = self.item.update(State::lose_the_record)?;
+        }
+        let generation = visit.state.generation;
+        let seen = |it| {
+            Some(Seen {
+                generation,
+                version: Some(it),
+            })
+        };
+        if is_gone {
+            self.seen = seen(GONE);
         }
         let guesses_left = match status {
             Outcome::Active { guesses_left } => Some(guesses_left),
@@ -135,6 +157,7 @@ impl Door {
             other => return Err(other.into()),
         };
         let present = account.present().await?;
+        self.seen = seen(present.version);
         Ok(Sight {
             guesses_left,
             present,

@@ -6,12 +6,14 @@
 //! 2. A password is set by an enrollment or a reset, which cost no guess. Only `restore` and `turn_off` try one.
 //! 3. A write is noted before it leaves. Until a later one succeeds, no password that it may have replaced is tried.
 //! 4. A key is said to be in force, or a password right, only while the vault has the record that showed it.
+//! 5. A reset or a new start replaces only the record that this device has seen.
 
 mod check;
 mod door;
 mod passwords;
 mod setback;
 mod state;
+mod store;
 mod tries;
 
 use std::sync::Arc;
@@ -28,7 +30,7 @@ use crate::{Password, Spelling, spare_key};
 
 pub use self::door::{AppError, Grant, Need};
 pub use self::setback::{Next, Setback};
-pub use self::state::SecureStore;
+pub use self::store::{FolderStore, SecureStore};
 
 /// The vault holds this key.
 #[derive(Clone, Debug)]
@@ -63,6 +65,7 @@ impl Client {
             credentials: Box::new(move |need| Box::pin(credentials(need))),
             tell: Arc::new(|_| {}),
             refreshed_at: None,
+            seen: None,
         };
         Backup {
             door,
@@ -119,8 +122,9 @@ impl Backup {
     }
 
     /// It sends nothing, so it works after a lockout too. Go on with [`change_password`](Self::change_password).
-    pub fn restore_with_code(&mut self, typed: &str) -> Result<BackupKey, Setback> {
+    pub async fn restore_with_code(&mut self, typed: &str) -> Result<BackupKey, Setback> {
         self.keep(spare_key::key_in_code(typed).ok_or(Cause::MistypedCode)?)
+            .await
     }
 
     /// The key in force under a passkey's secret, as text that any server may keep.
@@ -129,20 +133,23 @@ impl Backup {
     }
 
     /// As [`restore_with_code`](Self::restore_with_code).
-    pub fn restore_with_passkey(
+    pub async fn restore_with_passkey(
         &mut self,
         wrapped: &str,
         secret: &[u8; 32],
     ) -> Result<BackupKey, Setback> {
         self.keep(spare_key::unwrap(wrapped, secret).ok_or(Cause::OtherPasskey)?)
+            .await
     }
 
-    fn keep(&self, key: BackupKey) -> Result<BackupKey, Setback> {
+    async fn keep(&mut self, key: BackupKey) -> Result<BackupKey, Setback> {
+        let _turn = self.door.turn().await?;
         self.door.item.update(|it| it.keep(&key))?;
         Ok(key)
     }
 
     async fn in_force(&mut self) -> Result<(Confirmed, u8), Setback> {
+        let _turn = self.door.turn().await?;
         let mut visit = self.door.visit(Need::SignIn).await?;
         let mut account = self.door.account(&visit)?;
         let sight = self.door.look(&mut account, &mut visit).await?;

@@ -5,36 +5,57 @@
 
 use std::sync::mpsc;
 
+use futures_util::future::join;
 use hushvault_protocol::FleetId;
 
 use super::door::{Sight, Visit};
 use super::setback::Cause;
-use super::state::{Confirmed, Write};
+use super::state::{Confirmed, Seen, Write};
 use super::{Backup, Need, On, Setback};
 use crate::driver::Present;
-use crate::{Account, BackupKey, Outcome, Password, Spelling};
+use crate::{Account, BackupKey, Obstacle, Outcome, Password, Spelling};
 
 impl Backup {
     /// Puts a new key under this password. If the vault has a key that this device holds, that one gets the password.
     pub async fn turn_on(&mut self, password: Password) -> Result<On, Setback> {
+        let _turn = self.door.turn().await?;
         self.set_password(&password, Need::SignIn, true).await
     }
 
     /// It needs the key and not the old password, so it costs no guess, and also replaces a forgotten one.
     pub async fn change_password(&mut self, new: Password) -> Result<On, Setback> {
+        let _turn = self.door.turn().await?;
         self.set_password(&new, Need::SignIn, false).await
     }
 
     /// As [`turn_on`](Self::turn_on). But if the account is locked, or this device lacks its key, the account service is
     /// asked to **destroy the vault's key**, and a new one takes its place.
+    ///
+    /// If another device has set a password since this one looked, or since a `start_over` that did not finish, it
+    /// destroys nothing, and gives `newer_backup`. The next call then goes on.
     pub async fn start_over(&mut self, new: Password) -> Result<On, Setback> {
-        match self.set_password(&new, Need::SignIn, true).await {
-            Err(it) if matches!(it.code, "locked" | "no_key" | "too_many_changes") => {
-                let generation = self.door.item.load()?.generation;
-                (self.set_password(&new, Need::StartOver { generation }, true)).await
-            }
-            result => result,
+        self.door.options.least_strength.check(&new)?;
+        let _turn = self.door.turn().await?;
+        let state = self.door.item.load()?;
+        let (meant, unseen) = (
+            state.given_up.or(self.door.seen),
+            Seen {
+                generation: state.generation,
+                version: None,
+            },
+        );
+        (self.door.item).update(|it| it.given_up = meant.or(Some(unseen)))?;
+        let code = match self.set_password(&new, Need::SignIn, true).await {
+            Err(it) if matches!(it.code, "locked" | "no_key" | "too_many_changes") => it.code,
+            result => return result,
+        };
+        let now = self.door.seen.unwrap_or(unseen);
+        self.door.item.update(|it| it.given_up = Some(now))?;
+        if code == "no_key" && meant.is_some_and(|it| !it.covers(now)) {
+            return Err(Cause::NewerBackup.into());
         }
+        let generation = now.generation;
+        (self.set_password(&new, Need::StartOver { generation }, true)).await
     }
 
     async fn set_password(
@@ -95,31 +116,37 @@ impl Backup {
             };
             let (save, receipts) = mpsc::channel();
             account.on_receipt(move |it| drop(save.send(it.to_owned())));
+            account.reset_only(before.present);
             match account.reset_password(key, password.clone()).await {
                 Outcome::Changed => {}
+                other if other.code() == "overtaken" => {}
                 other if other.code() == "other_key" => continue,
                 other => return Err(self.failed_write(other, earlier)),
             }
-            // Of two resets that race, both hear `Changed`. Only the one whose record is in force hears it again.
-            let receipt = receipts.try_iter().last().unwrap_or_default();
-            let present = account.present().await.ok();
-            let stays =
-                present.is_some() && matches!(account.resume(&receipt).await, Outcome::Changed);
-            // This device's earlier write may have come between. None can now, so one more shows the version.
-            // The note stays until then, since the old password is gone even if this call fails.
-            if !stays && earlier.is_some() && may_repeat {
-                visit.state = self.door.item.load()?;
-                let mut account = self.door.account(&visit)?;
-                let before = self.door.look(&mut account, &mut visit).await?;
-                return Box::pin(self.reset(password, account, visit, before, false)).await;
-            }
-            let next = next_in(before.present.fleet, before.present);
-            let made = present.filter(|_| stays).unwrap_or(next);
-            let check = match stays {
-                true => self.check_of(password, Spelling::Folded).await,
-                false => None,
+            // From here on a failure leaves the note, since the old password may be gone.
+            let receipt = receipts.try_iter().last();
+            let (made, check) = join(
+                made_by(&mut account, receipt),
+                self.check_of(password, Spelling::Folded),
+            )
+            .await;
+            return match made {
+                Ok(Some(made)) => {
+                    self.finish_a_password(Confirmed::new(key.clone(), made, check), guesses_left)
+                }
+                // This device's earlier write may have come between. None can now.
+                _ if earlier.is_some() && may_repeat => {
+                    visit.state = self.door.item.load()?;
+                    let mut account = self.door.account(&visit)?;
+                    let before = self.door.look(&mut account, &mut visit).await?;
+                    Box::pin(self.reset(password, account, visit, before, false)).await
+                }
+                Ok(None) => {
+                    self.door.item.update(|it| it.unfinished = earlier)?;
+                    Err(Cause::OvertakenPassword.into())
+                }
+                Err(outcome) => Err(outcome.into()),
             };
-            return self.finish_a_password(Confirmed::new(key.clone(), made, check), guesses_left);
         }
         // The record is another device's, so no password of this one's can still arrive.
         self.door.item.update(|it| {
@@ -143,6 +170,27 @@ impl Backup {
             it.unfinished = None;
         })?;
         Ok(On { key, guesses_left })
+    }
+}
+
+/// The record in force, if the reset with this receipt made it. Of two that race, both may hear `Changed`, but only the
+/// one that is stored hears it again.
+async fn made_by(
+    account: &mut Account,
+    receipt: Option<String>,
+) -> Result<Option<Present>, Outcome> {
+    use Obstacle::{Overtaken, OwnChange};
+    let Some(receipt) = receipt else {
+        return Ok(None);
+    };
+    let present = account.present().await?;
+    match account.resume(&receipt).await {
+        Outcome::Changed => Ok(Some(present)),
+        Outcome::Refused { reason: OwnChange } | Outcome::Unknown { reason: OwnChange } => {
+            Ok(Some(present))
+        }
+        Outcome::Refused { reason: Overtaken } | Outcome::Unknown { reason: Overtaken } => Ok(None),
+        other => Err(other),
     }
 }
 

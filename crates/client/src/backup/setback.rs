@@ -39,10 +39,20 @@ pub(super) enum Cause {
     MistypedCode,
     #[error("that passkey does not open this copy of the key; choose another")]
     OtherPasskey,
+    #[error(
+        "the keyboard may have added a space or changed a sign; no guess was spent, so check the password and send it again"
+    )]
+    CheckKeyboard,
     #[error("this device does not hold the backup's key; restore it")]
     NoKey,
     #[error("the backup was changed on another device; restore it, or set a new password")]
     ChangedElsewhere,
+    #[error("another device changed the backup first, so this password is not in force")]
+    OvertakenPassword,
+    #[error(
+        "another device may have set a password since, so nothing was destroyed; restore with that one, or start over again"
+    )]
+    NewerBackup,
     #[error("there is no backup; set a password to turn it on")]
     NoBackup,
     #[error(
@@ -67,6 +77,8 @@ pub(super) enum Cause {
         "the secure store holds what this library cannot read, and was left as it is; update the app"
     )]
     UnreadableStore,
+    #[error("another call is under way; wait for it")]
+    Busy,
 }
 
 impl Cause {
@@ -84,12 +96,12 @@ impl From<Cause> for Setback {
         use Cause::*;
         Self {
             next: match cause {
-                NotThePassword | MistypedCode | OtherPasskey => Next::Retype,
-                NoKey | ChangedElsewhere => Next::Restore,
+                NotThePassword | MistypedCode | OtherPasskey | CheckKeyboard => Next::Retype,
+                NoKey | ChangedElsewhere | OvertakenPassword | NewerBackup => Next::Restore,
                 NoBackup | BackupGone | UnfinishedPassword | UnfinishedTurnOff | NoCheck => {
                     Next::SetPassword
                 }
-                NoCredentials | BadGeneration | NotSaved | UnreadableStore => Next::Failed,
+                NoCredentials | BadGeneration | NotSaved | UnreadableStore | Busy => Next::Failed,
             },
             code: cause.into(),
             reason: cause.to_string(),

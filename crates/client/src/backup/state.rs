@@ -1,7 +1,8 @@
 //! All that a `Backup` stores, as one item of JSON. Every library writes the same: see `docs/protocol.md`.
 
-use std::io;
+use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hushvault_protocol::marks::Mark;
 use hushvault_protocol::moving::RecordName;
@@ -13,21 +14,13 @@ use zeroize::Zeroizing;
 
 use super::check::Check;
 use super::setback::{Cause, Setback};
+use super::store::{SecureStore, lock};
 use crate::BackupKey;
 use crate::driver::Present;
 
 const FORMAT: u32 = 1;
 /// No record has this version. It marks one that went although this device did not turn it off.
 pub(super) const GONE: Version = 0;
-
-/// The device's secure store, such as its keychain. It holds keys, so keep it out of the device's own backups.
-pub trait SecureStore: Send + Sync + 'static {
-    /// `None` only if the item was never set. A store that is locked or unreadable must give an error.
-    fn get(&self, item: &str) -> io::Result<Option<String>>;
-
-    /// Replaces the item whole or not at all, and returns once that is durable.
-    fn set(&self, item: &str, text: &str) -> io::Result<()>;
-}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct State {
@@ -40,6 +33,24 @@ pub(super) struct State {
     /// A write that may have left, and whose result is not stored.
     pub unfinished: Option<Write>,
     pub anchor: Option<Anchor>,
+    /// The backup that an unfinished `start_over` may destroy.
+    pub given_up: Option<Seen>,
+    /// A try has been refused for text that a keyboard may have changed, and no key has come since.
+    #[serde(default)]
+    pub warned: bool,
+}
+
+/// A backup as this device found it. With no `version`, only the generation is known.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Seen {
+    pub generation: u32,
+    pub version: Option<Version>,
+}
+
+impl Seen {
+    pub fn covers(self, now: Self) -> bool {
+        self.generation == now.generation && self.version.is_none_or(|it| Some(it) == now.version)
+    }
 }
 
 /// By it the fleet knows a typo that this device has tried before. It is made once, and is no secret.
@@ -110,7 +121,7 @@ impl State {
 
     pub fn confirm(&mut self, confirmed: Confirmed) {
         self.keep(&confirmed.key);
-        self.confirmed = Some(confirmed);
+        (self.confirmed, self.given_up, self.warned) = (Some(confirmed), None, false);
     }
 }
 
@@ -128,6 +139,13 @@ impl Item {
         }
     }
 
+    pub async fn lock(&self, patience: Duration) -> Result<Option<File>, Setback> {
+        match self.store.lock_folder() {
+            Some(folder) => lock(&folder, &self.name, patience).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
     pub fn load(&self) -> Result<State, Setback> {
         let text = self.store.get(&self.name);
         let Some(text) = text.map_err(|it| Cause::NotSaved.because(it))? else {
@@ -138,6 +156,8 @@ impl Item {
                 confirmed: None,
                 unfinished: None,
                 anchor: None,
+                given_up: None,
+                warned: false,
             });
         };
         let state = serde_json::from_str::<State>(&Zeroizing::new(text)).ok();

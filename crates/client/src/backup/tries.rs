@@ -9,6 +9,7 @@ use super::setback::Cause;
 use super::state::{Confirmed, State, Write};
 use super::{Backup, Need, On, Setback};
 use crate::driver::Present;
+use crate::strength::depends_on_the_keyboard;
 use crate::{Account, AccountId, Outcome, Password, Typing};
 
 /// For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes.
@@ -26,8 +27,10 @@ impl Backup {
     /// Does all that needs no password, so that a restore waits for one round trip. Call it when a password screen
     /// appears, and drop its future if the person is quicker. Tell the result of each key. A failure is left for the next call.
     pub async fn prepare(&mut self) -> Option<Typing> {
+        let turn = self.door.turn().await.ok()?;
         let mut visit = self.door.visit(Need::SignIn).await.ok()?;
         self.open_the_screen(&mut visit).await.ok()?;
+        drop(turn);
         let account = &mut self.screen().account;
         let typing = account.typing();
         account.prepare().await;
@@ -36,6 +39,8 @@ impl Backup {
 
     /// Gets the key from the vault. A wrong password costs a guess.
     pub async fn restore(&mut self, password: Password) -> Result<On, Setback> {
+        let _turn = self.door.turn().await?;
+        self.mind_the_keyboard(&password)?;
         let ready = self.screen.as_ref().and_then(|it| it.ready);
         if let Some((_, sight)) = ready.filter(|it| it.0.elapsed() < READY_FOR) {
             may_try(&self.door.item.load()?)?;
@@ -76,6 +81,8 @@ impl Backup {
 
     /// Erases the vault's key. A wrong password costs a guess.
     pub async fn turn_off(&mut self, password: Password) -> Result<(), Setback> {
+        let _turn = self.door.turn().await?;
+        self.mind_the_keyboard(&password)?;
         let (visit, sight) = self.begin_a_try().await?;
         self.screen().ready = None;
         if sight.guesses_left.is_some() {
@@ -87,10 +94,19 @@ impl Backup {
         }
         self.door.item.update(|it| {
             it.lose_the_record();
-            it.confirmed = None;
+            (it.confirmed, it.warned) = (None, false);
         })?;
         self.screen = None;
         Ok(())
+    }
+
+    /// Only release 0.3.0 and earlier could set such a password. So it is refused once, and then tried as it is.
+    fn mind_the_keyboard(&self, password: &Password) -> Result<(), Setback> {
+        if !depends_on_the_keyboard(password) || self.door.item.load()?.warned {
+            return Ok(());
+        }
+        self.door.item.update(|it| it.warned = true)?;
+        Err(Cause::CheckKeyboard.into())
     }
 
     async fn begin_a_try(&mut self) -> Result<(Visit, Sight), Setback> {

@@ -4,6 +4,7 @@
 //! a process that is paused would keep it.
 
 use std::collections::{HashMap, HashSet};
+use std::env;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -42,6 +43,8 @@ pub struct AnchorFile {
     /// Of this account's latest try.
     latest: Option<Mark>,
     verdicts: Verdicts,
+    /// The app has named no folder, so it may never acknowledge. The anchor lasts only until a verdict comes.
+    is_brief: bool,
 }
 
 impl AnchorFile {
@@ -51,6 +54,24 @@ impl AnchorFile {
             path: folder.join(hex::encode(hash) + ".anchor"),
             latest: None,
             verdicts,
+            is_brief: false,
+        }
+    }
+
+    /// For an account that has been given no folder. Android has no home, and its temporary folder is the app's own.
+    pub fn by_default(binding: &Binding, verdicts: Verdicts) -> Self {
+        let own = if cfg!(target_vendor = "apple") {
+            "Library"
+        } else {
+            ".local/state"
+        };
+        let state = (env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+            .filter(|it| it.is_absolute())
+            .or_else(|| Some(env::home_dir()?.join(own)))
+            .unwrap_or_else(env::temp_dir);
+        Self {
+            is_brief: true,
+            ..Self::new(&state.join("hushvault/anchors"), binding, verdicts)
         }
     }
 
@@ -97,9 +118,19 @@ impl AnchorStore for AnchorFile {
         self.make().ok();
         self.latest = Some(self.mark(rand::random()).ok());
         self.read(0).unwrap_or_else(|_| {
+            // That folder may never be writable, and with zeros one wrong password would never lock an account.
+            if self.is_brief {
+                return rand::random();
+            }
             self.verdicts.lock().unstored.insert(self.path.clone());
             [0; _]
         })
+    }
+
+    fn hear(&mut self) {
+        if self.is_brief {
+            self.release();
+        }
     }
 
     fn release(&mut self) {

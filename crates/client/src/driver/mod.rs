@@ -13,6 +13,7 @@ mod typing;
 mod watch;
 mod wires;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use hushvault_protocol::exchange::Binding;
@@ -21,7 +22,7 @@ use tokio::sync::Semaphore;
 
 use crate::machine::{Bookmark, Fleet, Session};
 use crate::{AccountId, BadAccount, BadFleet, Credentials, FleetFile, Options};
-use anchor::Verdicts;
+use anchor::{AnchorFile, Verdicts};
 use http::Http;
 use transport::{System, Transport};
 use wires::Wires;
@@ -45,6 +46,7 @@ struct Shared {
     cores: usize,
     stretches: Arc<Semaphore>,
     verdicts: Verdicts,
+    anchors_by_default: AtomicBool,
 }
 
 /// All that follows from one fleet file.
@@ -86,6 +88,7 @@ impl Client {
         transport: impl Transport + 'static,
     ) -> Result<Self, BadFleet> {
         Self::of(Fleet::allowing_test_fleets(fleet)?, Box::new(transport))
+            .map(Self::for_many_devices)
     }
 
     /// As [`Client::allowing_test_fleets`], but its accounts seal with these while they last.
@@ -97,7 +100,7 @@ impl Client {
     ) -> Result<Self, BadFleet> {
         let mut fleet = Fleet::allowing_test_fleets(fleet)?;
         fleet.recipient.draw_on(capsules);
-        Self::of(fleet, Box::new(transport))
+        Self::of(fleet, Box::new(transport)).map(Self::for_many_devices)
     }
 
     fn of(fleet: Fleet, transport: Box<dyn Transport>) -> Result<Self, BadFleet> {
@@ -112,7 +115,16 @@ impl Client {
             cores,
             stretches,
             verdicts: Verdicts::default(),
+            anchors_by_default: AtomicBool::new(true),
         })))
+    }
+
+    /// For a tool or a server whose accounts each stand for another device. Those with no folder then store nothing.
+    // It spares each try a synced write, a gain that was not measured. It is off because a typo whose answer is lost then
+    // costs a second guess after a restart. See journal/one-anchor.md.
+    pub fn for_many_devices(self) -> Self {
+        self.0.anchors_by_default.store(false, Ordering::Relaxed);
+        self
     }
 
     /// The file in use. [`Client::refresh`] and [`Client::adopt`] replace it, for all clones.
@@ -179,13 +191,17 @@ impl Client {
         options: Options,
     ) -> Result<(Session, Wires), BadAccount> {
         let site = options.site;
-        let session = Session::new(
+        let mut session = Session::new(
             edition.fleet.clone(),
             name,
             credentials,
             options,
             &mut rand::rng(),
         )?;
+        if self.0.anchors_by_default.load(Ordering::Relaxed) {
+            let anchor = AnchorFile::by_default(session.binding(), self.0.verdicts.clone());
+            session.keep_anchor_in(anchor);
+        }
         Ok((session, Wires::new(self.clone(), edition, site)))
     }
 }

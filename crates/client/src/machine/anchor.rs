@@ -7,6 +7,8 @@
 pub trait AnchorStore: Send + Sync {
     /// For a try that is about to leave. It makes one if there is none, and gives zeros if it cannot.
     fn get(&mut self) -> [u8; 32];
+    /// The app is about to get the verdict on that try.
+    fn hear(&mut self) {}
     /// The person has seen the verdict on that try. The anchor stays if another's try has had it since.
     fn release(&mut self);
     /// The app has had that verdict, and may have ended before it showed it.

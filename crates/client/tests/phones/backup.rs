@@ -2,15 +2,16 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use hushvault_client::backup::{AppError, Grant, Need, On, SecureStore, Setback};
-use hushvault_client::{Backup, BackupKey, Client, FleetFile, Options, Password};
+use hushvault_client::{Backup, BackupKey, Client, Field, FleetFile, Options, Password};
 
-/// The script's address. It is both the secure store and the account service.
+/// The script's address, and the folder for locks. The script is both the secure store and the account service.
 #[derive(Clone)]
-struct Script(String);
+struct Script(String, PathBuf);
 
 impl Script {
     fn ask(&self, request: &[&str]) -> io::Result<Vec<String>> {
@@ -46,29 +47,46 @@ impl SecureStore for Script {
     fn set(&self, item: &str, text: &str) -> io::Result<()> {
         self.ask(&["set", item, text]).map(drop)
     }
+
+    fn lock_folder(&self) -> Option<PathBuf> {
+        Some(self.1.clone())
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let mut backup = None;
+    let (mut backup, mut typing) = (None, None);
     // The library's refresh must go on between requests.
     while let Some(line) = tokio::task::spawn_blocking(|| io::stdin().lines().next()).await? {
         let line = line?;
         let result = match (&line.split('\t').collect::<Vec<_>>()[..], &mut backup) {
-            (["backup", fleet, name, script, deadline_ms, checks], backup) => {
+            (["backup", fleet, name, script, deadline_ms, checks, locks], backup) => {
                 let client = Client::new(FleetFile::from_json(fleet)?)?;
                 let options = Options {
                     site: Some(0),
                     deadline: Duration::from_millis(deadline_ms.parse()?),
                     ..Options::default()
                 };
-                let script = Script(script.to_string());
+                let script = Script(script.to_string(), locks.into());
                 let grant = move |script: &Script, need| std::future::ready(script.grant(need));
                 let new = client.backup(name, script.clone(), move |need| grant(&script, need));
                 *backup = Some(match *checks {
                     "checks" => new.with_options(options).with_password_check(),
                     _ => new.with_options(options),
                 });
+                Ok(String::new())
+            }
+            (["prepare"], Some(backup)) => {
+                typing = backup.prepare().await;
+                Ok(String::new())
+            }
+            (["typed", field, text], _) => {
+                let field = if *field == "new" {
+                    Field::New
+                } else {
+                    Field::Current
+                };
+                typing.iter().for_each(|it| it.typed(field, text));
                 Ok(String::new())
             }
             (request, Some(backup)) => obey(backup, request).await?,
@@ -91,10 +109,6 @@ async fn obey(backup: &mut Backup, request: &[&str]) -> Result<Result<String, Se
     let (typed, nothing) = (Password::new, |()| String::new());
     let secret = |text: &str| anyhow::Ok(<[u8; 32]>::try_from(&hex::decode(text)?[..])?);
     Ok(match *request {
-        ["prepare"] => {
-            backup.prepare().await;
-            Ok(String::new())
-        }
         ["status"] => backup.status().await.map(on),
         ["keys"] => (backup.keys()).map(|it| Vec::from_iter(it.into_iter().map(key)).join(" ")),
         ["turn_on", it] => backup.turn_on(typed(it)).await.map(on),
@@ -104,10 +118,10 @@ async fn obey(backup: &mut Backup, request: &[&str]) -> Result<Result<String, Se
         ["check_password", it] => backup.check_password(typed(it)).await.map(nothing),
         ["turn_off", it] => backup.turn_off(typed(it)).await.map(nothing),
         ["recovery_code"] => backup.recovery_code().await.map(|it| it.to_string()),
-        ["restore_with_code", it] => backup.restore_with_code(it).map(key),
+        ["restore_with_code", it] => backup.restore_with_code(it).await.map(key),
         ["wrap_for_passkey", it] => backup.wrap_for_passkey(&secret(it)?).await,
         ["restore_with_passkey", wrapped, it] => {
-            (backup.restore_with_passkey(wrapped, &secret(it)?)).map(key)
+            (backup.restore_with_passkey(wrapped, &secret(it)?).await).map(key)
         }
         _ => bail!("no such request: {request:?}"),
     })

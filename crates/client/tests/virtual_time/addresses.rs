@@ -212,7 +212,9 @@ async fn wait(
         https_only: ways == Ways::HttpsOnly,
         ..at_home()
     };
-    let client = Client::with_transport(fleet, network).unwrap();
+    let client = Client::with_transport(fleet, network)
+        .unwrap()
+        .for_many_devices();
     let mut account = client.account("ana", credentials(), options).unwrap();
     let start = Instant::now();
     assert_eq!(key_of(account.recover(Password::new(PASSWORD)).await), KEY);

@@ -83,7 +83,9 @@ impl Network {
     }
 
     fn account(&self, fleet: FleetFile, options: Options) -> Account {
-        let client = Client::with_transport(fleet, self.clone()).unwrap();
+        let client = Client::with_transport(fleet, self.clone())
+            .unwrap()
+            .for_many_devices();
         client.account("ana", credentials(), options).unwrap()
     }
 

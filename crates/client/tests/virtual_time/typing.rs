@@ -36,7 +36,9 @@ fn phone(
         https_only: ways == Ways::HttpsOnly,
         ..at_home()
     };
-    let client = Client::with_transport(fleet, network.clone()).unwrap();
+    let client = Client::with_transport(fleet, network.clone())
+        .unwrap()
+        .for_many_devices();
     (
         client.account("ana", credentials(), options).unwrap(),
         network,

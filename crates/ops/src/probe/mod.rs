@@ -64,8 +64,8 @@ impl Prober {
             Ok(Site {
                 number,
                 account: format!("hushvault-prober/{name}/{number}"),
-                client: Client::new(file)?,
-                by_datagram: by_datagram.transpose()?,
+                client: Client::new(file)?.for_many_devices(),
+                by_datagram: by_datagram.transpose()?.map(Client::for_many_devices),
             })
         };
         let served = fleet

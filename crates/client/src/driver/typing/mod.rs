@@ -11,13 +11,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPool;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::argon2id::{Memory, Pace, wiping_stack};
+use crate::argon2id::{Memory, Pace, helpers_on, wiping_stack};
 use crate::machine::{Stretch, StretchResult};
 use crate::password::{Job, Recipe};
-use crate::{Field, Password, Stretched, Stretching};
+use crate::{Field, Password, Stretched};
 
 /// Shorter text is seldom a password. If it is one, it is stretched at the tap.
 const SHORTEST_AHEAD: usize = 4;
@@ -288,7 +288,7 @@ impl Shared {
 
     /// The worker's thread. It ends, and gives its memory back, when nothing is left to do or to wait for.
     fn work(&self) {
-        let helpers = self.helpers();
+        let helpers = helpers_on(self.cores);
         let mut memory = Memory::default();
         let mut state = self.lock();
         loop {
@@ -318,13 +318,6 @@ impl Shared {
             state = self.lock();
             state.running = None;
         }
-    }
-
-    /// A thread for each further lane that has a core. If none can be started, the worker does it all.
-    fn helpers(&self) -> Option<ThreadPool> {
-        let threads = self.cores.min(Stretching::STANDARD.lanes as usize);
-        let pool = ThreadPoolBuilder::new().num_threads(threads - 1);
-        (threads > 1).then(|| pool.build().ok())?
     }
 
     fn run(&self, job: &Job, memory: &mut Memory, helpers: Option<&ThreadPool>) {

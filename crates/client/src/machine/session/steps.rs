@@ -170,6 +170,12 @@ impl State {
                 false => self.deny_for_the_pepper().or_else(|| self.advance(turn)),
             };
         }
+        if running.operation.resets()
+            && (held.record).is_some_and(|it| it.version > self.resets_up_to)
+        {
+            self.ticket = None;
+            return Some(self.fail(Obstacle::Overtaken));
+        }
         // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
         if running.operation.goal == Goal::ChangePassword
             && running.attempt_in_doubt().is_none()
