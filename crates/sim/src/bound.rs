@@ -243,11 +243,17 @@ mod tests {
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Five advances in 125 minutes never overdraw the ration.
     #[test]
     #[ignore = "slow"]
-    #[should_panic(expected = "known issue")]
     fn long_cuts_beside_endless_elections_leave_a_tpm_for_ten_years() {
-        let writes = [100, 10].map(|pause| writes_with_endless_elections(millis(pause)));
-        let is_bearable = writes.iter().all(|it| *it < 500_000);
-        assert!(is_bearable, "known issue: {writes:?} writes");
+        let writes = writes_with_endless_elections(millis(100));
+        assert!(writes < 500_000, "{writes} writes");
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    #[should_panic(expected = "known issue")]
+    fn long_cuts_beside_elections_with_no_pause_leave_a_tpm_for_ten_years() {
+        let writes = writes_with_endless_elections(millis(10));
+        assert!(writes < 500_000, "known issue: {writes} writes");
     }
 
     /// In ten years, if each leader of log 0 is cut off this long after the last cut has healed.
