@@ -77,7 +77,7 @@ Other runs with the new phones:
 ## An independent review
 
 - **Broken, and mended:** [slow commits hid a network that drops answers](bugs/slow-commits-hid-dropped-answers.md). We tried three links and commits of 90 ms to 2.5 s, in virtual time.
-- **Newest first has a price.** In a model of one queue at 75% of its limit, a stall of 100 ms now ends in about 100 refusals, and had none. At 50% it takes a stall of 150 ms. With arrivals in random order, six kinds of flood leave people the same share as before.
+- **Newest first has a price.** In a model of one queue at 75% of its limit, a stall of 100 ms now ends in about 100 refusals, and had none. At 50% it takes a stall of 150 ms. [That is mended.](bugs/a-stall-ends-in-refusals.md) With arrivals in random order, six kinds of flood leave people the same share as before.
 - **The expected failure that went from 100 owners a second to 90 was wrong at 100.** The harness made them the newest in each millisecond, and 98 were served even before. At 90, either queue serves about 50, and with arrivals in random order 8. The issue is as open as it was.
 - **By reading only:** the work that times a round depends on a password only after its commit. A slow vault thread can shrink batches to 8, and they grow back in 120 full rounds.
 

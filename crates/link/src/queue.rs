@@ -42,9 +42,12 @@ const OPENS_TURN: usize = 4;
 const LOWER_TURN: usize = 20;
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
-/// Behind a call that has waited this long, the newest go first. A phone hedges after about twice that, so a queue
-/// that stood in order just short of a refusal would have every call sent twice.
+/// Behind a call that has waited this long, the newest go first if the line *stands*. A phone hedges after about twice
+/// that, so a queue that stood in order just short of a refusal would have every call sent twice.
 const WAIT_IN_ORDER: Duration = Duration::from_millis(50);
+/// A line that shrinks fast enough to be gone by then does not stand. It is what a stall has left, and the newest would
+/// take the turns that its oldest need.
+const TIME_TO_DRAIN: Duration = Duration::from_secs(2);
 /// For this long after a refusal, a rank is overloaded.
 const OVERLOAD_KEPT: Duration = Duration::from_millis(200);
 
@@ -73,6 +76,8 @@ struct Line<T> {
     next_calls: u64,
     next_dates: BTreeMap<u64, u64>,
     overloaded_until: Duration,
+    /// Since when its oldest call has had to wait long, and how many calls it had then.
+    backlog: Option<(Duration, usize)>,
 }
 
 impl<T> Queue<T> {
@@ -86,6 +91,7 @@ impl<T> Queue<T> {
             next_calls: 0,
             next_dates: BTreeMap::new(),
             overloaded_until: Duration::ZERO,
+            backlog: None,
         };
         Self {
             lines: std::array::from_fn(line),
@@ -167,6 +173,7 @@ impl<T> Queue<T> {
 
 impl<T> Line<T> {
     fn pop(&mut self, now: Duration) -> Option<T> {
+        let is_newest_first = self.stands(now) || now < self.overloaded_until;
         let order = &self.orders[self.turn];
         let from = |place: Place| order.range((place, 0)..).next().copied();
         let (mut place, mut number) = *order.first()?;
@@ -177,12 +184,23 @@ impl<T> Line<T> {
             (place, number) = further_on.or_else(|| from((calls, 0)))?;
             (self.next_calls, *date) = (calls + 1, place.1.wrapping_add(1));
         }
-        let (oldest, ..) = self.calls.values().next()?;
-        if now < self.overloaded_until || now.saturating_sub(*oldest) > WAIT_IN_ORDER {
+        if is_newest_first {
             number = order.range(..=(place, u64::MAX)).next_back()?.1;
         }
         self.turn = (self.turn + 1) % ORDERS;
         self.remove(number)
+    }
+
+    /// It has `WAIT_IN_ORDER` to show that it is shrinking.
+    fn stands(&mut self, now: Duration) -> bool {
+        let (oldest, len) = (self.calls.values().next(), self.calls.len());
+        let is_late = oldest.is_some_and(|(since, ..)| now.saturating_sub(*since) > WAIT_IN_ORDER);
+        self.backlog = is_late.then(|| self.backlog.unwrap_or((now, len)));
+        self.backlog.is_some_and(|(since, then)| {
+            let lasted = now.saturating_sub(since);
+            let left = TIME_TO_DRAIN.saturating_sub(lasted);
+            lasted > WAIT_IN_ORDER && TIME_TO_DRAIN * len as u32 > left * then as u32
+        })
     }
 
     fn remove(&mut self, number: u64) -> Option<T> {

@@ -401,6 +401,28 @@ mod tests {
         assert!(waits.len() == 20_000 && late <= 300, "{late}");
     }
 
+    /// See `journal/bugs/a-stall-ends-in-refusals.md`. The calls wait in the queue, or else unread on their link.
+    #[test]
+    fn a_short_stall_costs_no_refusal_while_there_is_time_to_spare() {
+        for (rate, stall_ms) in [(1000, 180), (1500, 100), (1500, 180), (1800, 100)] {
+            for (rank, is_read) in [(Opening, true), (Finishing, true), (Finishing, false)] {
+                let (mut shares, mut sent, mut served) = (serving(), 0, 0);
+                for ms in 0..5000 {
+                    let now = Duration::from_millis(ms);
+                    let is_stalled = (1000..1000 + stall_ms).contains(&ms);
+                    while (is_read || !is_stalled) && sent < ms * rate / 1000 {
+                        shares.push(now, 0, new(rank).1, (0, now));
+                        sent += 1;
+                    }
+                    let most = if is_stalled { 0 } else { 2 };
+                    shares.take_overdue(now);
+                    served += std::iter::from_fn(|| shares.pop(now)).take(most).count();
+                }
+                assert_eq!(served as u64, sent, "{rate} a second, {stall_ms} ms");
+            }
+        }
+    }
+
     #[test]
     fn a_crowd_that_returns_keeps_no_newcomer_waiting() {
         let rates = [(new(Opening), 1000), (new(Deferred), 20_000)];
