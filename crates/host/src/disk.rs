@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::iter::zip;
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -69,22 +70,50 @@ impl FileDisk {
         first_page.filter(|_| matches!(mark.try_exists(), Ok(false)))
     }
 
-    /// Returns whether the file's name may need a sync too.
-    fn sync_contents(&self, name: &str) -> io::Result<bool> {
+    fn sync_contents(&self, name: &str, file: &File) -> io::Result<()> {
         let path = self.folder.join(name);
-        let sync = |file: &File| {
-            let synced = match name.starts_with("journal-") {
-                true => JOURNAL_SYNCS.sync(file),
-                false => file.sync_data(),
-            };
-            synced.map_err(|error| named(&path, error))?;
-            check_still_at(file, &path)
+        let synced = match name.starts_with("journal-") {
+            true => JOURNAL_SYNCS.sync(file),
+            false => file.sync_data(),
         };
-        if let Some(open) = self.open.get(name) {
-            return sync(&open.file).map(|()| !open.name_is_durable);
+        synced.map_err(|error| named(&path, error))?;
+        check_still_at(file, &path)
+    }
+
+    /// Syncs these files and their folder side by side. A power cut could always keep a name without its contents, so
+    /// no order between them protects anything. Each file is open before the folder's sync begins, and so has its name.
+    fn sync_group(&mut self, names: &[String]) -> Vec<io::Result<()>> {
+        let open_another = |name: &String| match self.folder.join(name) {
+            _ if self.open.contains_key(name) => Ok(None),
+            path => persist(&path, || unless_missing(open_plain(&path, OFlags::RDWR))),
+        };
+        let others = Vec::from_iter(names.iter().map(open_another));
+        let file = |at: usize| match self.open.get(&names[at]) {
+            Some(own) => Some(&own.file),
+            None => others[at].as_ref().ok()?.as_ref(),
+        };
+        let is_new = |at: &usize| file(*at).is_some() && self.durably_named(&names[*at]).is_none();
+        let has_new_names = (0..names.len()).any(|at| is_new(&at));
+        let mut synced = at_once(names.len() + usize::from(has_new_names), |at| {
+            match names.get(at) {
+                Some(name) => file(at).map_or(Ok(()), |it| self.sync_contents(name, it)),
+                None => sync_names_in(&self.folder),
+            }
+        });
+        if let Some(Err(error)) = synced.split_off(names.len()).pop() {
+            for at in (0..names.len()).filter(is_new) {
+                synced[at] = Err(io::Error::new(error.kind(), error.to_string()));
+            }
         }
-        let file = persist(&path, || unless_missing(open_plain(&path, OFlags::RDWR)))?;
-        file.map_or(Ok(false), |file| sync(&file).map(|()| true))
+        let results = zip(others, synced).map(|(opened, synced)| opened.and(synced));
+        let end =
+            |(name, result): (&String, io::Result<()>)| result.map(|()| self.note_synced(name));
+        zip(names, results).map(end).collect()
+    }
+
+    fn durably_named(&self, name: &str) -> Option<&File> {
+        let open = self.open.get(name)?;
+        open.name_is_durable.then_some(&open.file)
     }
 
     fn note_synced(&mut self, name: &str) {
@@ -171,14 +200,14 @@ impl Disk for FileDisk {
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        if self.sync_contents(name)? {
-            sync_names_in(&self.folder)?;
-        }
+        let Some(file) = self.durably_named(name) else {
+            return self.sync_group(&[name.into()]).remove(0);
+        };
+        self.sync_contents(name, file)?;
         self.note_synced(name);
         Ok(())
     }
 
-    /// The files share one sync of the folder.
     fn sync_each(&mut self, names: &[String]) -> Vec<io::Result<()>> {
         // The volume's sync may not tell of an earlier failure in what this view has written.
         let is_ours = |name| self.open.contains_key(name);
@@ -186,17 +215,8 @@ impl Disk for FileDisk {
         {
             return names.iter().map(|_| Ok(())).collect();
         }
-        let contents = at_once(names, |name| self.sync_contents(name));
-        let has_new_names = contents.iter().any(|it| matches!(it, Ok(true)));
-        let folder = has_new_names.then(|| sync_names_in(&self.folder));
-        let end = |(name, is_new): (&String, io::Result<bool>)| {
-            if let (true, Some(Err(error))) = (is_new?, &folder) {
-                return Err(io::Error::new(error.kind(), error.to_string()));
-            }
-            self.note_synced(name);
-            Ok(())
-        };
-        names.iter().zip(contents).map(end).collect()
+        let groups = names.chunks(SYNCS_AT_ONCE);
+        groups.flat_map(|it| self.sync_group(it)).collect()
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -298,18 +318,17 @@ fn check_still_at(file: &File, path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// For calls that only wait for the disk. This thread makes those for which it gets no other.
-fn at_once<T: Send>(names: &[String], call: impl Fn(&str) -> T + Sync) -> Vec<T> {
-    let run = |part: &[String]| Vec::from_iter(part.iter().map(|name| call(name)));
+/// For so many calls that only wait for the disk. This thread makes the first, and those for which it gets no other.
+fn at_once<T: Send>(count: usize, call: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let call = &call;
     thread::scope(|scope| {
-        let parts = names.chunks(names.len().div_ceil(SYNCS_AT_ONCE).max(1));
-        let threads = Vec::from_iter(parts.map(|part| {
-            let thread = thread::Builder::new().name("store".into());
-            thread.spawn_scoped(scope, || run(part)).map_err(|_| part)
+        let threads = Vec::from_iter((0..count).map(|at| {
+            let thread = (at > 0).then(|| thread::Builder::new().name("store".into()))?;
+            thread.spawn_scoped(scope, move || call(at)).ok()
         }));
-        let results = threads.into_iter().flat_map(|thread| match thread {
-            Ok(thread) => thread.join().expect("a panic ends the process"),
-            Err(part) => run(part),
+        let results = zip(0.., threads).map(|(at, thread)| match thread {
+            Some(thread) => thread.join().expect("a panic ends the process"),
+            None => call(at),
         });
         results.collect()
     })
@@ -369,9 +388,8 @@ mod tests {
 
     #[test]
     fn no_sync_of_a_group_waits_for_another() {
-        let names = vec![String::new(); SYNCS_AT_ONCE];
-        let all_have_begun = std::sync::Barrier::new(names.len());
-        let leaders = at_once(&names, |_| all_have_begun.wait().is_leader());
+        let all_have_begun = std::sync::Barrier::new(SYNCS_AT_ONCE);
+        let leaders = at_once(SYNCS_AT_ONCE, |_| all_have_begun.wait().is_leader());
         assert_eq!(leaders.into_iter().filter(|it| *it).count(), 1);
     }
 

@@ -83,9 +83,9 @@ pub fn begin(disk: &mut impl Disk, chip: &impl Chip, keys: &Keys) -> io::Result<
 impl OldJournal {
     fn copy(&self, disk: &impl Disk, log: usize) -> Option<OldCopy> {
         let edits = |(file, sealer): &(String, Sealer)| {
-            let mut head = Head::default();
+            let (mut head, mut ahead) = (Head::default(), Vec::new());
             let all = std::iter::from_fn(|| {
-                let mut frame = Zeroizing::new(head.read(disk, file).ok()?);
+                let mut frame = Zeroizing::new(head.read(disk, file, &mut ahead).ok()?);
                 head.open::<OldEdit>(sealer, &mut frame)
             });
             Vec::from_iter(all.filter(|edit| usize::from(edit.log) == log))

@@ -51,12 +51,30 @@ impl Head {
     }
 
     /// What this file has for the next frame. Its length comes from the disk, so it must not decide what is allocated.
-    pub(crate) fn read(&self, disk: &impl Disk, file: &str) -> io::Result<Vec<u8>> {
-        let Some(&len) = disk.read(file, self.offset, 4)?.first_chunk() else {
+    ///
+    /// Most frames are small, so it reads whole blocks, which fail as one. `ahead` keeps what follows the frame.
+    pub(crate) fn read(
+        &self,
+        disk: &impl Disk,
+        file: &str,
+        ahead: &mut Vec<u8>,
+    ) -> io::Result<Vec<u8>> {
+        let fill = |ahead: &mut Vec<u8>, len: usize| {
+            let from = self.offset + ahead.len() as u64;
+            let end = (self.offset + len as u64).next_multiple_of(disk.block_bytes() as u64);
+            if ahead.len() < len {
+                ahead.extend_from_slice(&disk.read(file, from, (end - from) as usize)?);
+            }
+            io::Result::Ok(())
+        };
+        fill(ahead, 4)?;
+        let Some(&len) = ahead.first_chunk() else {
             return Ok(Vec::new());
         };
-        let len = MAX_STORED_FRAME_BYTES.min(u32::from_le_bytes(len) as usize);
-        disk.read(file, self.offset + 4, len)
+        let end = 4 + MAX_STORED_FRAME_BYTES.min(u32::from_le_bytes(len) as usize);
+        fill(ahead, end)?;
+        let rest = ahead.split_off(end.min(ahead.len()));
+        Ok(std::mem::replace(ahead, rest).split_off(4))
     }
 
     fn after(&self, sealed: &[u8]) -> Option<Self> {

@@ -478,9 +478,9 @@ impl Segment {
 
     /// The frames before the first damaged one. Stop at an error.
     fn edits<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = io::Result<Edit>> + 'a {
-        let mut head = Head::default();
+        let (mut head, mut ahead) = (Head::default(), Vec::new());
         let mut next = move || {
-            let mut frame = Zeroizing::new(head.read(disk, &self.name)?);
+            let mut frame = Zeroizing::new(head.read(disk, &self.name, &mut ahead)?);
             let edit: Option<Edit> = head.open(&self.sealer, &mut frame);
             Ok(edit.filter(|it| usize::from(it.log) < LOGS))
         };

@@ -13,9 +13,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         let mut names = self.disk.list()?;
         names.retain(|name| self.is_unknown(name));
         names.sort();
-        for name in names {
-            // The last incarnation may have died before its sync, and we are about to count on these bytes.
-            if self.disk.sync(&name).is_ok() {
+        // The last incarnation may have died before its sync, and we are about to count on these bytes.
+        for (synced, name) in self.disk.sync_each(&names).into_iter().zip(names) {
+            if synced.is_ok() {
                 self.older.push(self.segment(name));
             } else {
                 // The next sync would succeed without them.
