@@ -203,7 +203,12 @@ impl Leader {
         let silent = |one: Incarnation| self.heard.touch(cx, one.raft_id()) > Touch::Late;
         match holder(&seats.learners, seat) {
             Some(learner) if learner == newcomer => {
-                if let Some(voter) = voter.filter(|it| silent(*it) && self.is_fit(cx, node, join)) {
+                // Its own chip's last incarnation adds to no commit, so it need not wait for the latest entries.
+                let may_replace = |it: &Incarnation| match it.tenure() == newcomer.tenure() {
+                    true => join.fit[self.log] && self.heard.is_close(cx, newcomer.raft_id()),
+                    false => self.is_fit(cx, node, join),
+                };
+                if let Some(voter) = voter.filter(|it| silent(*it) && may_replace(it)) {
                     change.seated.push(newcomer);
                     change.removed.push(voter);
                 }

@@ -176,6 +176,39 @@ fn a_box_that_holds_a_whole_swap_is_not_elected_by_the_voters_from_before_it() {
     );
 }
 
+/// On slow disks its first two acknowledgements would take five syncs.
+#[test]
+fn a_box_that_has_restarted_is_swapped_in_once_it_is_fit_and_before_it_has_acknowledged_the_rest() {
+    let member = |it| Member::new(Shape { boxes: 5, ..SMALL }, who(it));
+    let mut fleet = Fleet {
+        members: (0..=NEWCOMER).map(member).collect(),
+        join: None,
+        held_up: Vec::new(),
+    };
+    let leader = &mut fleet.members[LEADER].log.consensus;
+    leader.node.raw.campaign().unwrap();
+    (0..50).for_each(|_| fleet.tick(&[&[LEADER, LOYAL, WITNESS, USURPER, OUSTED]]));
+    for (fit, is_heard) in [(false, true), (true, false), (true, true)] {
+        let (incarnation, era) = (who(NEWCOMER), 0);
+        (0..60).for_each(|_| fleet.tick(&[&[LEADER, LOYAL, WITNESS]]));
+        let join = Join {
+            incarnation,
+            era,
+            fit: [fit; LOGS],
+        };
+        for _ in 0..100 {
+            let Member { cx, log, joiners } = &mut fleet.members[LEADER];
+            joiners.heard(cx, join);
+            let leader = log.consensus.leader.as_mut().filter(|_| is_heard);
+            (leader.into_iter()).for_each(|it| it.heard.note(cx, incarnation.raft_id()));
+            fleet.propose();
+            fleet.tick(&[&[LEADER, LOYAL, WITNESS]]);
+        }
+        let leader = &fleet.members[LEADER].log.consensus;
+        assert_eq!(leader.is_voter(incarnation), fit && is_heard);
+    }
+}
+
 /// The other two hold the end of the swap, and one entry more than the newcomer. So it cannot win, and they need the
 /// old voters until they hear that the swap is committed.
 #[test]
