@@ -38,6 +38,26 @@ It has its old timing back, and its order names the copies of the three. With th
 
 **Since boxes vote when [present](../presence.md),** an order no longer waits for a reading of the disks, so a restart has seconds in which to void it after the signing, where it had minutes. We looked again at the cases above, and found none that is safe to allow.
 
+## The box that opened a copy restarts
+
+**How it showed.** Two of the simulator's storms once could not reopen, and neither came again. So we wrote a test that does nothing but restart a minority at any moment of a reopening. Storms stop doing that once the new era has an entry. Of 1,200 seeds, three stayed closed.
+
+**Cause, in one of them.** One box alone had the named copy of a log. It opened that, won the log, synced its first entry, and restarted before any other box had the copy. The rest could not stand in that log. Its own five logs had each begun the new era, so it refused the order as spent, and so would any opener have refused a ballot with its copies.
+
+**Fix.** Such a box takes the order while a majority of those named are still waiting. If no other ballot can be drafted, its copies count as those that the order shows, with which its journal still begins.
+
+No rule of safety has changed. Its chip's marks are beyond any ballot that the order allows, so it accepts none, and the named majority's chips judge the copies as ever. A faulty box could always have drafted this ballot.
+
+We did not let the three that had their votes begin a new era without the order. They would have used an older copy than the custodians were shown, which is how our first fix lost a key.
+
+**Cost.** The vault opens with the next ballot, 10 s later. That box may not find the order's copy if the first ballot named a later one, or if its journal has filled a segment since. A second signing is then still needed.
+Only the simulator's tiny segments fill in a closed vault, as one did in 200 seeds, so the test has the usual size.
+
+**The other two** were on stand-ins, where the only box with a copy restarted twice. The others had accepted its first substitute, and [take no second.](../substitutes.md#pins-on-tpms) That stays.
+The two storms were not replayed. By their reports, in each a named chip refused the order while others restarted, which can leave too few of the named.
+
+**Test.** `one_signing_outlasts_restarts_of_any_minority_at_any_moment`, on stand-ins and on TPMs. It now aims at that moment, and meets it in about one seed of twelve.
+
 ## `submit` failed, and the vault opened
 
 **How it showed.** An independent tester saw it in mid-upgrade. We reproduced it in two ways, with three boxes of 0.2.0 and two later ones, of which some restarted after the signing.

@@ -42,6 +42,8 @@ mod rivals;
 mod rolling;
 mod seals;
 mod service;
+#[cfg(test)]
+mod signing;
 mod sites;
 mod staged;
 mod tamper;

@@ -58,14 +58,19 @@ pub(super) fn draft(
         Warrant::Served => it.has_served,
     };
     let named = Vec::from_iter(stances.iter().copied().filter(may_be_named));
-    draft_among(charter, era, warrant.clone(), &named, lean).or_else(|| {
+    let among = |stances: &[&Stance]| draft_among(charter, era, warrant.clone(), stances, lean);
+    among(&named).or_else(|| {
         let order = &warrant.order()?.order;
         let mut all = stances.to_vec();
         all.retain(|it| !order.without.contains(&it.incarnation.seat()));
-        draft_among(charter, era, warrant.clone(), &all, lean).or_else(|| {
-            all.retain(|it| order.foresees(&it.copies));
-            draft_among(charter, era, warrant.clone(), &all, lean)
-        })
+        let foreseen = Vec::from_iter(all.iter().copied().filter(|it| order.foresees(&it.copies)));
+        // A box may have opened a copy and restarted, before any other had it. Its journal still begins with that copy.
+        let mut as_opened = Vec::from_iter(foreseen.iter().copied().cloned());
+        for it in as_opened.iter_mut().filter(|it| !may_be_named(&&**it)) {
+            it.copies = std::array::from_fn(|log| it.copies[log].min(order.copies[log]));
+        }
+        let choices = [all, foreseen, as_opened.iter().collect()];
+        choices.iter().find_map(|it| among(it))
     })
 }
 

@@ -80,8 +80,15 @@ impl<H: Host> Vault<H> {
         if self.serves() {
             signed.check_office(self.in_force())?;
         }
-        let found = &self.journal.found;
-        if found.recall != Recall::Lost && signed.order.is_spent_by(&found.marks.logs) {
+        let (found, named) = (&self.journal.found, &signed.order.incarnations);
+        // Its chip accepts no ballot under such an order. But it may alone have a copy that a majority still waits for.
+        let waiting = (self.joiners.incarnations(&self.cx)).filter(|it| named.contains(it));
+        let may_supply =
+            waiting.count() >= self.cx.charter.majority() && !named.contains(&self.cx.me);
+        if found.recall != Recall::Lost
+            && signed.order.is_spent_by(&found.marks.logs)
+            && !may_supply
+        {
             return Err(OrderError::Spent);
         }
         self.may_act_on(&signed.order)?;
