@@ -378,6 +378,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
 - [Three boxes that were down passed for failing links](down-boxes-pass-for-a-stall.md)
 - [Bypasses deepened a shortage of CPU](copies-feed-a-shortage.md)
+- [False bypasses held up the elections after two sites died](false-bypasses-hold-up-an-election.md)
+- [A resting box dropped other boxes' complaints](a-resting-box-drops-complaints.md)
+- [A short stall ended in refusals, with CPU to spare](a-stall-ends-in-refusals.md)
 - [Everyone stopped when only one site reached the others](hub-says-no-majority.md)
 - [A dead leader's last append put off its election](late-append-undoes-a-hurry.md)
 - [One bad page kept a reopened majority from serving](lender-lags-behind-a-hole.md)

@@ -129,6 +129,8 @@ pub const PRESSURE_GLANCE: Duration = Duration::from_millis(15);
 pub const QUEUE_GLANCE: Duration = Duration::from_millis(20);
 /// The time over which a box measures the load that it tells gateways. It spans many beats.
 pub const LOAD_SPAN: Duration = Duration::from_millis(100);
+/// From this load on, it has no CPU for the copies that a bypass takes.
+pub const FULL_PERCENT: u8 = 90;
 /// From this load on, a box has phones wait as long as they will before they hedge. At the usual pace they hedge every
 /// wrong password, and every right one too once commits slow down. Gateways spread their calls before a box is so busy.
 pub const BUSY_PERCENT: u8 = 70;

@@ -11,11 +11,12 @@ use tokio::time::{Instant, sleep};
 
 use super::gateways::Gateways;
 use super::link::Delivery;
-use crate::handle::VaultHandle;
+use crate::handle::{Input, VaultHandle};
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
+use crate::policy::Event;
 use crate::policy::admission::{Batches, Rank, Shares, Uses};
-use crate::tuning::{LOAD_SPAN, QUEUE_GLANCE};
+use crate::tuning::{FULL_PERCENT, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
 pub struct Waiting {
@@ -113,7 +114,7 @@ impl Admission {
     }
 
     /// A queue shows only once a box is too busy. Its use of the cores lets gateways spread their calls before that.
-    pub async fn watch_load(&self, cores: usize) {
+    pub async fn watch_load(&self, cores: usize, vault: &SetOnce<VaultHandle>) {
         loop {
             let began = Instant::now();
             let used_before = process::cpu_time();
@@ -121,6 +122,11 @@ impl Admission {
             let busy = (process::cpu_time() - used_before).div_duration_f32(began.elapsed());
             let percent = 100.0 * busy / cores as f32;
             self.cpu_percent.store(percent as u8, Relaxed);
+            if let Some(vault) = vault.get().filter(|_| self.load_percent() >= FULL_PERCENT) {
+                vault
+                    .tell(Input::Event(Event::Full(LOAD_SPAN).into()))
+                    .await;
+            }
         }
     }
 

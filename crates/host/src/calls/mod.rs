@@ -83,7 +83,7 @@ impl Calls {
         let calls = Arc::new(self);
         let [queue, load, serving] = [(); 3].map(|()| calls.clone());
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
-        runtime.spawn(async move { load.admission.watch_load(workers).await });
+        runtime.spawn(async move { load.admission.watch_load(workers, &load.vault).await });
         for _ in 0..workers {
             runtime.spawn(round::work(calls.clone(), workers));
         }

@@ -17,6 +17,8 @@ pub enum Event {
     Upkeep(usize, Done),
     /// The disk's free bytes, if it tells them.
     Room(Option<u64>),
+    /// For so long the box has had no CPU to spare for calls.
+    Full(Duration),
 }
 
 /// How lately the boxes with a vote have been heard, counting the time that their words spent on the way.
@@ -51,6 +53,13 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
                 policy.logs[log].upkeep.done(cx, files, done);
             }
             Event::Room(free) => self.policy().shared.room.free = free,
+            Event::Full(span) => {
+                let ticks = span.div_duration_f32(self.vault.situation().tuning.tick);
+                self.policy()
+                    .shared
+                    .silences
+                    .note_full(ticks.round() as u32);
+            }
             Event::Vault(event) => self.pass_on(event),
         }
     }

@@ -8,8 +8,8 @@
 //! A bypass carries copies, and the link keeps its own frames. So a false alarm costs bytes and no time, nothing is
 //! overtaken when it ends, and a host that forges a complaint cannot draw frames away to drop them.
 //!
-//! Copies cost CPU, and a lack of that makes links look silent. So a box *rests* from all this when it is late itself,
-//! and when it has sent copies for too long.
+//! Copies cost CPU, and a lack of that makes links look silent. So a box *rests* from all this when it is late or full,
+//! and from sending its own when it has sent them for too long. A complaint that is repeated goes by other boxes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,9 +17,9 @@ use std::time::Duration;
 use super::context::Context;
 use super::messages::{Message, Silence};
 use super::tuning::{
-    BROKEN_TICKS, BYPASS_TICKS, COMPLAINT_TICKS, COPYING_SHARE, COPYING_TICKS, KEPT_FRAME_BYTES,
-    KEPT_FRAME_TICKS, LATE_REST_TICKS, SOUND_LINK_TICKS, STEADY_GAP_TICKS, STEADY_TICKS,
-    SUSPICION_TICKS,
+    BROKEN_TICKS, BYPASS_TICKS, COMPLAINT_TICKS, COPYING_SHARE, COPYING_TICKS, FULL_TICKS,
+    KEPT_FRAME_BYTES, KEPT_FRAME_TICKS, LATE_REST_TICKS, SOUND_LINK_TICKS, STEADY_GAP_TICKS,
+    STEADY_TICKS, SUSPICION_TICKS,
 };
 use super::words::Notice;
 use crate::kernel::{Seat, Situation, Wire};
@@ -39,6 +39,10 @@ pub struct Silences {
     broken_at: BTreeMap<u8, Duration>,
     ticked_at: Duration,
     resting_ticks: u32,
+    /// The part of that rest which is for being short of CPU.
+    late_ticks: u32,
+    /// By how much it has lately been full for longer than not.
+    full_ticks: u32,
     /// The time without copies that it owes for those that it has sent.
     owed_ticks: u32,
 }
@@ -53,6 +57,8 @@ struct Stream {
     /// Its longest gap when it was last steady, unless its sender has since said that it is idle.
     usual_gap: Option<u32>,
     next_complaint: u32,
+    /// The boxes that were given the last complaint of this silence.
+    ways: Vec<Seat>,
 }
 
 /// The latest frames that went on one link.
@@ -76,6 +82,7 @@ impl Stream {
                 self.usual_gap = Some(longest);
             }
             (self.silent_ticks, self.next_complaint) = (0, 0);
+            self.ways.clear();
         } else {
             self.silent_ticks = self.silent_ticks.saturating_add(1);
         }
@@ -126,8 +133,15 @@ impl Silences {
         self.broken_at.values().filter(is_recent).count() > 1
     }
 
+    /// The threads that serve calls have been full for so many ticks.
+    pub fn note_full(&mut self, ticks: u32) {
+        self.full_ticks = (self.full_ticks + 2 * ticks).min(2 * FULL_TICKS);
+    }
+
     fn rest_if_due(&mut self, at: &Situation) {
+        self.full_ticks = self.full_ticks.saturating_sub(1);
         self.resting_ticks = self.resting_ticks.saturating_sub(1);
+        self.late_ticks = self.late_ticks.saturating_sub(1);
         self.owed_ticks = match self.bypasses.is_empty() {
             true => self.owed_ticks.saturating_sub(1),
             false => self.owed_ticks + COPYING_SHARE - 1,
@@ -137,7 +151,9 @@ impl Silences {
         }
         // A tick may wait half a tick for other work. This one is a whole tick later than that.
         let last = std::mem::replace(&mut self.ticked_at, at.now);
-        if at.now.saturating_sub(last) > at.ticks(5) / 2 {
+        if at.now.saturating_sub(last) > at.ticks(5) / 2 || self.full_ticks > FULL_TICKS {
+            self.broken_at.clear();
+            self.late_ticks = LATE_REST_TICKS;
             self.resting_ticks = self.resting_ticks.max(LATE_REST_TICKS);
         }
         if self.resting_ticks > 0 {
@@ -155,7 +171,7 @@ pub fn tick(cx: &mut Context) {
     (own.bypasses).retain(|_, (via, until)| at.now < *until && at.linked.contains(via));
     let due = |(seat, it): (&Seat, &mut Stream)| it.tick().then_some(*seat);
     let due = Vec::from_iter(own.streams.iter_mut().filter_map(due));
-    if own.may_complain && own.resting_ticks == 0 {
+    if own.may_complain && own.late_ticks == 0 {
         due.into_iter().for_each(|seat| _ = complain(cx, seat));
     }
 }
@@ -163,13 +179,17 @@ pub fn tick(cx: &mut Context) {
 /// A box that hears no other site is itself deaf, or short of time, and no bypass would help it.
 fn complain(cx: &mut Context, sender: Seat) -> Option<()> {
     let (at, links, own) = (cx.situation, &cx.shared.links, &mut cx.shared.silences);
-    let &Stream {
-        silent_ticks, last, ..
-    } = own.streams.get(&sender)?;
+    let stream = own.streams.get(&sender)?;
+    let (silent_ticks, last) = (stream.silent_ticks, stream.last);
     let heard = (own.streams.iter()).filter(|(_, it)| it.silent_ticks < silent_ticks / 2);
     let mut sites = BTreeSet::from_iter(heard.map(|(seat, _)| at.site_of(*seat)));
     sites.remove(&at.site_of(sender));
-    let way = |site| links.way_to(at, sender, |it| at.site_of(it) == site);
+    let way_but = |site, tried: &[Seat]| {
+        links.way_to(at, sender, |it| {
+            at.site_of(it) == site && !tried.contains(&it)
+        })
+    };
+    let way = |site| way_but(site, &stream.ways).or_else(|| way_but(site, &[]));
     let ways = Vec::from_iter(sites.into_iter().filter_map(way));
     let complaint = Wire::of_host(&Message::Silence(Silence::Complaint {
         receiver: at.me.seat(),
@@ -178,7 +198,8 @@ fn complain(cx: &mut Context, sender: Seat) -> Option<()> {
         until: links.by_the_clock_of(sender, at.now)?,
     }));
     if !ways.is_empty() {
-        own.streams.get_mut(&sender)?.next_complaint = silent_ticks + COMPLAINT_TICKS;
+        let stream = own.streams.get_mut(&sender)?;
+        (stream.next_complaint, stream.ways) = (silent_ticks + COMPLAINT_TICKS, ways.clone());
     }
     (ways.into_iter()).for_each(|via| cx.send(via, complaint.clone()));
     Some(())
@@ -186,7 +207,12 @@ fn complain(cx: &mut Context, sender: Seat) -> Option<()> {
 
 pub fn receive(cx: &mut Context, from: Seat, message: Silence) {
     match message {
-        _ if cx.shared.silences.resting_ticks > 0 => {}
+        Silence::Idle => {
+            (cx.shared.silences.streams.entry(from))
+                .and_modify(|it| (it.ticks, it.usual_gap) = (1, None));
+        }
+        // The copies would come by the box that brings the complaint.
+        _ if cx.shared.silences.late_ticks > 0 => {}
         Silence::Complaint {
             receiver, sender, ..
         } if receiver == from => {
@@ -194,6 +220,7 @@ pub fn receive(cx: &mut Context, from: Seat, message: Silence) {
                 cx.send(sender, Wire::of_host(&Message::Silence(message)));
             }
         }
+        _ if cx.shared.silences.resting_ticks > 0 => {}
         Silence::Complaint {
             receiver,
             sender,
@@ -201,10 +228,6 @@ pub fn receive(cx: &mut Context, from: Seat, message: Silence) {
             until,
         } if sender == cx.me.seat() => _ = answer(cx, receiver, from, since, until),
         Silence::Complaint { .. } => {}
-        Silence::Idle => {
-            (cx.shared.silences.streams.entry(from))
-                .and_modify(|it| (it.ticks, it.usual_gap) = (1, None));
-        }
         Silence::Bypass { site, via, lasted } if cx.is_in_this_site(from) => {
             open(cx, site, via, lasted)
         }
@@ -269,7 +292,7 @@ mod tests {
     use crate::policy::context::Shared;
     use crate::policy::fixtures::{in_seat, situation};
 
-    /// Three sites, a tick apart. Boxes 0 and 2 each send box 1 a frame in every tick.
+    /// Three sites, a tick apart. Boxes 0 and 2 each send box 1 a frame in every tick. Any box 3 is beside box 2.
     #[derive(Default)]
     struct Fleet {
         boxes: Vec<(Situation, Shared)>,
@@ -279,7 +302,7 @@ mod tests {
         is_idle: bool,
     }
 
-    /// What was sent: complaints and their answers, and box 0's frames on its link and through box 2.
+    /// What was sent: complaints and their answers, and box 0's frames on its link and through the third site.
     #[derive(Debug, Default, PartialEq)]
     struct Counts {
         words: usize,
@@ -289,11 +312,16 @@ mod tests {
 
     impl Fleet {
         fn new(may_complain: bool) -> Self {
+            Self::of(3, may_complain)
+        }
+
+        fn of(boxes: Seat, may_complain: bool) -> Self {
             let mut fleet = Self::default();
-            for seat in 0..3 {
-                let (mut at, mut shared) = (situation(3), Shared::default());
+            for seat in 0..boxes {
+                let (mut at, mut shared) = (situation(boxes), Shared::default());
+                (at.charter.seats.iter_mut()).for_each(|it| it.site = it.site.min(2));
                 (at.me, at.now) = (in_seat(seat), Duration::from_secs(100 * u64::from(seat)));
-                at.linked = (0..3).filter(|it| *it != seat).collect();
+                at.linked = (0..boxes).filter(|it| *it != seat).collect();
                 shared.silences.may_complain = may_complain;
                 fleet.boxes.push((at, shared));
             }
@@ -345,7 +373,7 @@ mod tests {
                     match (message(&frame), me, to) {
                         (Some(Message::Silence(_)), ..) => counts.words += 1,
                         (None, 0, 1) => counts.direct += 1,
-                        (None, 0, 2) => counts.copies += 1,
+                        (None, 0, 2..) => counts.copies += 1,
                         _ => {}
                     }
                     self.under_way.push((me, to, frame));
@@ -383,6 +411,47 @@ mod tests {
             at.now += at.ticks(2);
         }
         assert_eq!(fleet.run(20).copies, 0);
+    }
+
+    /// See `journal/bugs/copies-feed-a-shortage.md`. The calls that a cut has held up may fill a box for a moment.
+    #[test]
+    fn a_box_that_has_been_full_for_seconds_sends_no_copies_until_it_has_time_again() {
+        let copies_after = |full_ticks, calm_ticks| {
+            let mut fleet = Fleet::new(true);
+            for _ in 0..full_ticks {
+                fleet.boxes[0].1.silences.note_full(1);
+                fleet.run(1);
+            }
+            fleet.run(calm_ticks);
+            fleet.is_cut = true;
+            fleet.run(20).copies
+        };
+        assert!(copies_after(50, 0) > 0 && copies_after(1000, 200) > 0);
+        assert_eq!(copies_after(150, 0), 0);
+    }
+
+    /// See `journal/bugs/a-resting-box-drops-complaints.md`.
+    #[test]
+    fn a_complaint_goes_round_a_box_that_is_short_of_time_and_so_do_the_copies() {
+        for late in [2, 3] {
+            let mut fleet = Fleet::of(4, true);
+            fleet.boxes[late].1.silences.late_ticks = LATE_REST_TICKS;
+            fleet.boxes[late].1.silences.resting_ticks = LATE_REST_TICKS;
+            fleet.is_cut = true;
+            fleet.run(15);
+            let (at, shared) = &fleet.boxes[0];
+            assert_eq!(shared.silences.bypass(at, 1), Some(5 - late as Seat));
+        }
+    }
+
+    #[test]
+    fn a_box_that_has_spent_its_own_copies_still_complains_and_passes_complaints_on() {
+        for spent in [1, 2] {
+            let mut fleet = Fleet::new(true);
+            fleet.boxes[spent].1.silences.owed_ticks = COPYING_TICKS * COPYING_SHARE;
+            fleet.is_cut = true;
+            assert!(fleet.run(10).copies > 0);
+        }
     }
 
     #[test]

@@ -76,6 +76,8 @@ pub const KEPT_FRAME_TICKS: u32 = STEADY_GAP_TICKS + SUSPICION_TICKS + LONGEST_T
 pub const KEPT_FRAME_BYTES: usize = 1 << 20;
 /// A box whose tick came late takes no part in bypasses for this long.
 pub const LATE_REST_TICKS: u32 = 50;
+/// So does one that has been full for this long. If the calls that a cut held up have filled it, the bypass is over by then.
+pub const FULL_TICKS: u32 = BYPASS_TICKS;
 /// A box sends copies for so long at a stretch, and in the long run for one part in so many of the time.
 pub const COPYING_TICKS: u32 = 1500;
 pub const COPYING_SHARE: u32 = 10;

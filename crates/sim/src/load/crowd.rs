@@ -21,7 +21,7 @@ use crate::world::{Checked, Happening, World};
 
 /// No other client comes to these.
 pub const ACCOUNTS: Range<usize> = 50..60;
-const PEAK: usize = 30_000;
+pub const PEAK: usize = 30_000;
 const STEP: Duration = millis(2);
 /// Half of the client's own deadline.
 const PATIENCE: Duration = seconds(5);

@@ -10,7 +10,8 @@ use std::time::Duration;
 use hushvault_kernel::LOGS;
 use rayon::prelude::*;
 
-use super::BOXES;
+use super::crowd::PEAK;
+use super::{BOXES, SCALE};
 use crate::Options;
 use crate::agenda::{millis, seconds};
 use crate::ailments::Ailment;
@@ -28,6 +29,8 @@ struct Scene {
     busy_log: usize,
     first_terms: u64,
     gap: Duration,
+    /// How many of the crowd had been served by each step.
+    served: Vec<usize>,
     refusing_sites: BTreeSet<usize>,
 }
 
@@ -35,6 +38,8 @@ struct Scene {
 struct Seen {
     /// The longest that a watched box applied nothing of some log.
     gap: Duration,
+    /// The share of the crowd that the worst sliding second served. No gateway or phone adds to its waits.
+    percent: usize,
     /// In so many sites, one of them found that it had no majority.
     refusing_sites: usize,
     has_bypassed: bool,
@@ -66,6 +71,7 @@ impl Scene {
             busy_log: 0,
             first_terms: terms(&world),
             gap: Duration::ZERO,
+            served: vec![world.crowd.waits.len()],
             refusing_sites: BTreeSet::new(),
             world,
         }
@@ -80,6 +86,7 @@ impl Scene {
             let at = Manner::only_at(self.world.dice.pick(&self.watched));
             self.world.call(account, Op::Status, at, seconds(1));
             self.world.run_for(STEP).unwrap();
+            self.served.push(self.world.crowd.waits.len());
             let now = self.world.now();
             for &machine in &self.watched {
                 let site = self.world.site_of(machine);
@@ -141,20 +148,31 @@ fn play(name: &str, longest_ms: [u64; 2], fault: impl Fn(&mut Scene, usize) + Sy
     let run = |number: usize| {
         let mut scene = Scene::new(["even", "world"][number / 4], number as u64 % 4);
         fault(&mut scene, number % 4);
+        let seconds = (scene.served).windows(1 + 1000 / STEP.as_millis() as usize);
+        let fewest = seconds.map(|it| it[it.len() - 1] - it[0]).min();
         Seen {
             gap: scene.gap,
+            percent: 100 * fewest.unwrap() / (PEAK / SCALE),
             refusing_sites: scene.refusing_sites.len(),
             has_bypassed: scene.world.totals.notices.contains_key("bypassing"),
             elections: terms(&scene.world) - scene.first_terms,
         }
     };
     let seen: Vec<Seen> = (0..8).into_par_iter().map(run).collect();
-    let words = |it: &Seen| (it.gap.as_millis(), it.elections, it.refusing_sites);
+    let words = |it: &Seen| {
+        (
+            it.gap.as_millis(),
+            it.percent,
+            it.elections,
+            it.refusing_sites,
+        )
+    };
     let all = Vec::from_iter(seen.iter().map(words));
-    println!("{name}: (gap, elections, refusing sites) {all:?}");
+    println!("{name}: (gap, percent served, elections, refusing sites) {all:?}");
     for (seen, ms) in seen.chunks(4).zip(longest_ms) {
         assert!(seen.iter().all(|it| it.gap <= millis(ms)), "{name}");
     }
+    assert!(seen.iter().all(|it| it.percent >= 50), "{name}");
     // With São Paulo as the hub, Singapore is half a second from all the others. Its apps are better served elsewhere.
     let allowed = |number| usize::from(name == "hub" && number == 7);
     assert!(
@@ -226,6 +244,18 @@ fn the_logs_of_two_dead_sites_soon_go_on() {
     });
 }
 
+/// See `journal/bugs/false-bypasses-hold-up-an-election.md`.
+#[test]
+#[ignore = "slow"]
+fn links_that_have_just_stalled_do_not_delay_the_heirs_of_dead_sites() {
+    play("stalls, and two die", [600, 1100], |scene, _| {
+        let others = [(0, 3), (0, 4), (3, 4)].into_iter();
+        let ways = Vec::from_iter(others.flat_map(|(a, b)| [(a, b), (b, a)]));
+        scene.cut(&ways, millis(400));
+        scene.lose_sites(&[1, 2], Ailment::Dead);
+    });
+}
+
 #[test]
 #[ignore = "slow"]
 fn the_log_of_a_silent_site_soon_goes_on() {
@@ -270,4 +300,16 @@ fn a_pause_shorter_than_the_timeout_costs_no_election_and_no_bypass() {
     });
     assert_no_election(&seen);
     assert!(seen.iter().all(|it| !it.has_bypassed), "{seen:?}");
+}
+
+/// Each of the journal's jobs then takes 300 ms, and an entry waits for up to two.
+#[test]
+#[ignore = "slow"]
+fn most_disks_turning_slow_at_once_costs_no_election() {
+    assert_no_election(&play("slow disks", [700, 900], |scene, _| {
+        for index in scene.world.dice.sample(0..BOXES, 12) {
+            scene.world.machines[index].sync_time = millis(300);
+        }
+        scene.watch(seconds(2));
+    }));
 }
