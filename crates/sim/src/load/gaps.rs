@@ -148,11 +148,13 @@ fn play(name: &str, longest_ms: [u64; 2], fault: impl Fn(&mut Scene, usize) + Sy
     let run = |number: usize| {
         let mut scene = Scene::new(["even", "world"][number / 4], number as u64 % 4);
         fault(&mut scene, number % 4);
-        let seconds = (scene.served).windows(1 + 1000 / STEP.as_millis() as usize);
+        let steps = (1000 / STEP.as_millis() as usize).min(scene.served.len() - 1);
+        let seconds = scene.served.windows(1 + steps);
         let fewest = seconds.map(|it| it[it.len() - 1] - it[0]).min();
         Seen {
             gap: scene.gap,
-            percent: 100 * fewest.unwrap() / (PEAK / SCALE),
+            percent: 100 * fewest.unwrap()
+                / (PEAK / SCALE * steps * STEP.as_millis() as usize / 1000),
             refusing_sites: scene.refusing_sites.len(),
             has_bypassed: scene.world.totals.notices.contains_key("bypassing"),
             elections: terms(&scene.world) - scene.first_terms,
