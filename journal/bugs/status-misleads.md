@@ -6,7 +6,7 @@
 
 **Fix.** It visits each gateway of the fleet file as a phone does, and counts the boxes' links from gateways. If no majority serves but enough boxes may have their votes, it looks again for 3 s. It also watches the boxes' metrics for half a second, and names the likely cause of a wait. Those figures are unsigned, so `fleet restart` and the orders use none of them.
 
-**Our first fix was not enough.** With only the second look, 10 of 15 runs under those pauses still blamed the network, since boxes may stay unready for longer than 3 s. So the verdict now names the slow boxes even if no look finds a majority. The command then still fails.
+**Our first fix was not enough.** With only the second look, 10 of 15 runs under those pauses still blamed the network, since boxes may stay unready for longer than 3 s. So the verdict now names the slow boxes even if no look finds a majority. The command then still fails. In ten more runs, all named those three boxes, and one found a majority.
 
 **Options that lost, by reading.** A probe needs a pass, which operators lack. Gateways' admin ports need tunnels, and show no broken certificate. The time of one answer from a box takes distance for slowness, so we compare each box's answers with each other.
 

@@ -98,7 +98,7 @@ impl Service {
         let mut causes = Vec::from_iter(match (self.answering(), self.lacks_links()) {
             (0, true) => Some("no gateway answers, so nobody can call. Start them"),
             (0, false) => Some(
-                "no gateway answers this machine. Check them, their certificate, and that the fleet file is the latest",
+                "no gateway answers this machine. Check them, their load, their certificate, and that the fleet file is the latest",
             ),
             (_, true) => Some(
                 "no gateway has a link to a box, so nobody can call. Check `gateways` in the boxes' config, and the firewall",
