@@ -7,7 +7,11 @@ use super::*;
 async fn a_stolen_box_is_retired_and_every_disk_is_rewritten_under_a_key_that_it_lacks() {
     let rig = Rig::on_files().await;
     let (folder, one, admins) = (rig.folder(), &rig.boxes()[4], admins(&rig));
-    let desk = Desk::at(folder.path());
+    // In the fleet's own folder, `gateways` is no list.
+    let home = folder.path().join("desk");
+    fs::create_dir(&home).unwrap();
+    let desk = Desk::at(&home);
+    stdout_of(desk.run("ln -s ../fleet.json ../factory.key ."));
     let new = desk.machine("new");
     rig.people().enroll(0..5);
     one.wipe().unwrap();
@@ -26,10 +30,10 @@ async fn a_stolen_box_is_retired_and_every_disk_is_rewritten_under_a_key_that_it
     fs::rename(new.join(CHIP), folder.chip(4)).unwrap();
     one.restart().unwrap();
     for custodian in FOUNDERS {
-        let sign = "order sign --yes --fleet fleet.json order.json --key";
+        let sign = "order sign --yes --fleet fleet.json desk/order.json --key";
         say(&rig, &format!("{sign} custodians/{custodian}.key"));
     }
-    stdout_of(submit(&rig, "order.json"));
+    stdout_of(submit(&rig, "desk/order.json"));
     follow("until");
 
     let files = rig.boxes().iter().flat_map(crate::disks::files);
