@@ -4,7 +4,7 @@
 //! leaders would split their relays' rounds. So this uses a timer of the kernel's.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::time::{
@@ -45,6 +45,12 @@ impl Alarm {
     /// It may also ring for a setting that has been replaced.
     pub async fn rings(&self) -> io::Result<()> {
         self.0.readable().await.map(|mut rung| rung.clear_ready())
+    }
+}
+
+impl AsFd for Alarm {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 

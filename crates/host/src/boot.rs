@@ -24,7 +24,8 @@ use crate::driver::Driver;
 use crate::error::BoxError;
 use crate::handle::Input;
 use crate::metrics::Metrics;
-use crate::peers::{self, Addresses, Peers};
+use crate::nap::Nap;
+use crate::peers::{self, Addresses, LinkTable, Peers};
 use crate::policy::{Event, Policy};
 use crate::rereading::FailedReads;
 use crate::sockets::Port;
@@ -166,7 +167,8 @@ impl Booting {
             max_links,
             admin,
         } = self;
-        let runtime = one_thread_runtime()?;
+        let nap = Nap::new()?;
+        let runtime = nap.runtime()?;
         let _inside = runtime.enter();
         let listener = peer_port.listen()?;
         let gateways = Arc::<Gateways>::default();
@@ -203,7 +205,9 @@ impl Booting {
         {
             return Err(BoxError::Unconverted(config.disk.join(file)));
         }
-        let (driver, vault) = Driver::new(started, watch, member.clone(), metrics.clone())?;
+        let links = LinkTable::new(Duration::from_millis(config.site_delay_ms.unwrap_or(0)));
+        let (driver, vault) =
+            Driver::new(started, watch, nap, links, member.clone(), metrics.clone())?;
         let handle = vault.clone();
         let reread = move || handle.report(Event::Vault(kernel::Event::Readable));
         failed_reads.follow(disk.view(), reread)?;
@@ -213,11 +217,9 @@ impl Booting {
         })?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();
-        let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));
         Peers {
             member: member.clone(),
             addresses,
-            site_delay,
             vault: vault.clone(),
             metrics,
         }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hushvault_platform::{Member, Started};
 use tokio::sync::{mpsc, oneshot};
@@ -14,13 +15,14 @@ use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
 use crate::handle::{Input, Outcomes, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall};
+use crate::kernel::{Event, JournalJob, RequestId, Stall};
 use crate::metrics::Metrics;
-use crate::outbox::Outbox;
+use crate::nap::Nap;
+use crate::peers::LinkTable;
 use crate::policy::{self, Effect, Engine, Notice, Policy};
 use crate::stalls::{DiskWatch, PatientDisk};
 use crate::stores::{PacedDisk, Stores};
-use crate::tuning::{ROUNDS_QUEUE, VAULT_QUEUE};
+use crate::tuning::{REQUESTS_TO_NAP, ROUNDS_QUEUE, VAULT_QUEUE};
 
 pub struct Driver {
     engine: Engine,
@@ -32,7 +34,8 @@ pub struct Driver {
     watch: DiskWatch,
     /// What the vault was last told.
     stall: Option<Stall>,
-    links: HashMap<Seat, Outbox>,
+    nap: Arc<Nap>,
+    links: LinkTable,
     waiting: HashMap<RequestId, (u64, Outcomes)>,
     last_request_id: RequestId,
     leaving: Option<oneshot::Sender<()>>,
@@ -44,6 +47,8 @@ impl Driver {
     pub fn new(
         mut started: Started<PacedDisk<PatientDisk<FileDisk>>, Policy>,
         watch: DiskWatch,
+        nap: Arc<Nap>,
+        links: LinkTable,
         member: Arc<Member>,
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
@@ -53,6 +58,7 @@ impl Driver {
         let handle = VaultHandle::new(
             input_sender,
             request_sender,
+            nap.clone(),
             admission.clone(),
             member.clone(),
         );
@@ -71,7 +77,6 @@ impl Driver {
             started.checker,
             &handle,
         )?;
-        let (links, waiting) = Default::default();
         Ok((
             Self {
                 engine: Engine::new(started.vault),
@@ -82,8 +87,9 @@ impl Driver {
                 stores,
                 watch,
                 stall: None,
+                nap,
                 links,
-                waiting,
+                waiting: HashMap::new(),
                 last_request_id: 0,
                 leaving: None,
                 member,
@@ -100,7 +106,8 @@ impl Driver {
     ) -> io::Result<Infallible> {
         let (mut inputs, mut requests) = (Vec::new(), Vec::new());
         let (alarm, mut set_for) = (Alarm::new()?, None);
-        let mut is_due = true;
+        let _watched = self.nap.watch(&alarm)?;
+        let (mut is_due, mut poll_at) = (true, Duration::ZERO);
         loop {
             tokio::select! {
                 biased;
@@ -110,36 +117,58 @@ impl Driver {
                 () = tokio::task::yield_now(), if is_due => {}
                 rung = alarm.rings() => set_for = rung.map(|()| None)?,
             }
+            self.nap.get_up().await;
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
             requests
                 .extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(ROUNDS_QUEUE));
-            inputs.drain(..).for_each(|input| self.take(input));
-            self.tell_of_stall();
-            requests.drain(..).for_each(|it| self.take_request(it));
-            self.admission.note_pressure(&self.engine);
-            self.member.tell_of_upgrades(&mut self.engine.vault);
-            let effects = self.engine.poll();
-            if let Some(format) = self.engine.vault.format() {
-                marker.raise(format)?;
+            let now = self.engine.vault.now();
+            if !inputs.is_empty() || !requests.is_empty() || now >= poll_at {
+                inputs.drain(..).for_each(|input| self.take(input));
+                self.tell_of_stall();
+                requests.drain(..).for_each(|it| self.take_request(it));
+                self.poll(&mut marker)?;
+                poll_at = self.plan_rest();
             }
-            let polled = Instant::now();
-            effects
-                .into_iter()
-                .for_each(|effect| self.carry_out(polled, effect));
-            if let Some(reply) = self
-                .leaving
-                .take_if(|_| self.engine.vault.has_handed_over())
-            {
-                reply.send(()).ok();
-            }
-            self.member.follow(&self.engine.vault);
-            let wake_at = self.engine.wake_at();
-            let wait = wake_at.saturating_sub(self.engine.vault.now());
-            is_due = wait.is_zero();
+            let now = self.engine.vault.now();
+            self.metrics.dropped_frames.inc_by(self.links.release(now));
+            let wake_at = poll_at.min(self.links.next_release().unwrap_or(poll_at));
+            is_due = wake_at <= now;
             if !is_due && set_for.replace(wake_at) != Some(wake_at) {
-                alarm.set(wait)?;
+                alarm.set(wake_at - now)?;
             }
         }
+    }
+
+    fn poll(&mut self, marker: &mut Marker<PatientDisk<FileDisk>>) -> io::Result<()> {
+        self.admission.note_pressure(&self.engine);
+        self.member.tell_of_upgrades(&mut self.engine.vault);
+        let effects = self.engine.poll();
+        if let Some(format) = self.engine.vault.format() {
+            marker.raise(format)?;
+        }
+        let polled = self.engine.vault.now();
+        effects
+            .into_iter()
+            .for_each(|effect| self.carry_out(polled, effect));
+        if let Some(reply) = self
+            .leaving
+            .take_if(|_| self.engine.vault.has_handed_over())
+        {
+            reply.send(()).ok();
+        }
+        self.member.follow(&self.engine.vault);
+        Ok(())
+    }
+
+    /// Decides whether the thread may nap, and returns the time of the next poll.
+    fn plan_rest(&mut self) -> Duration {
+        let wake_at = self.engine.wake_at();
+        // A notice of a far commit would wait for the next request.
+        let has_few_calls = (1..REQUESTS_TO_NAP).contains(&self.waiting.len());
+        let is_worth_it = self.links.attend(self.engine.attention()) && !has_few_calls;
+        let nap_until = self.engine.nap_until(wake_at).filter(|_| is_worth_it);
+        self.nap.allow(nap_until.is_some());
+        nap_until.unwrap_or(wake_at)
     }
 
     fn tell_of_stall(&mut self) {
@@ -159,15 +188,14 @@ impl Driver {
                 (self.engine).handle(policy::Event::Vault(Event::Frame(from, frame)))
             }
             Input::Event(event) => self.engine.handle(*event),
-            Input::LinkUp(seat, outbox) => {
-                // Dropping an older link's outbox ends that link.
-                self.links.insert(seat, outbox);
-                self.metrics.links.set(self.links.len() as i64);
+            Input::LinkUp(seat, link) => {
+                self.links.insert(seat, *link);
+                self.metrics.links.set(self.links.seats().len() as i64);
                 self.engine.vault.handle(Event::Linked(seat));
             }
-            Input::LinkDown(seat) if self.links.get(&seat).is_some_and(Outbox::is_closed) => {
-                self.links.remove(&seat);
-                self.metrics.links.set(self.links.len() as i64);
+            Input::LinkDown(seat) if self.links.has_closed(seat) => {
+                self.links.remove(seat);
+                self.metrics.links.set(self.links.seats().len() as i64);
                 self.engine.vault.handle(Event::Unlinked(seat));
             }
             // The end of a link that a newer one has replaced.
@@ -176,7 +204,7 @@ impl Driver {
                 self.leaving = Some(reply);
                 self.engine.vault.handle(Event::Leave);
             }
-            Input::Links(reply) => drop(reply.send(self.links.keys().copied().collect())),
+            Input::Links(reply) => drop(reply.send(self.links.seats().collect())),
             Input::Visit(visit) => visit(&self.member, &mut self.engine.vault),
         }
     }
@@ -194,14 +222,10 @@ impl Driver {
         self.last_request_id
     }
 
-    fn carry_out(&mut self, now: Instant, effect: Effect) {
+    fn carry_out(&mut self, now: Duration, effect: Effect) {
         match effect {
             Effect::Send(to, frame) => {
-                if self
-                    .links
-                    .get(&to)
-                    .is_some_and(|link| link.post(now, frame).is_err())
-                {
+                if self.links.post(now, to, frame).is_err() {
                     self.metrics.dropped_frames.inc();
                 }
             }

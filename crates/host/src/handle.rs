@@ -8,7 +8,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
 use crate::kernel::{Outcome, Request, Seat, Wire};
-use crate::outbox::Outbox;
+use crate::nap::Nap;
+use crate::peers::Linked;
 use crate::policy::{Event, Policy};
 
 /// All that reaches the vault, requests aside.
@@ -16,7 +17,7 @@ pub enum Input {
     /// Nearly all are these. An event is many times their size, and the queue copies each input several times.
     Frame(Seat, Wire),
     Event(Box<Event>),
-    LinkUp(Seat, Outbox),
+    LinkUp(Seat, Box<Linked>),
     LinkDown(Seat),
     Links(oneshot::Sender<Vec<Seat>>),
     /// Answered once this box leads no log.
@@ -40,6 +41,7 @@ pub struct VaultHandle {
     inputs: mpsc::Sender<Input>,
     /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
     requests: mpsc::Sender<Requested>,
+    pub nap: Arc<Nap>,
     pub admission: Arc<AdmissionState>,
     pub member: Arc<Member>,
 }
@@ -48,12 +50,14 @@ impl VaultHandle {
     pub fn new(
         inputs: mpsc::Sender<Input>,
         requests: mpsc::Sender<Requested>,
+        nap: Arc<Nap>,
         admission: Arc<AdmissionState>,
         member: Arc<Member>,
     ) -> Self {
         Self {
             inputs,
             requests,
+            nap,
             admission,
             member,
         }
@@ -72,12 +76,16 @@ impl VaultHandle {
     }
 
     pub async fn tell(&self, input: Input) -> Option<()> {
-        self.inputs.send(input).await.ok()
+        self.inputs.send(input).await.ok().map(|()| self.nap.ring())
     }
 
     pub async fn request(&self, requests: Vec<(u64, Request)>, reply: Outcomes) -> Option<()> {
         let requested = Requested(requests, reply);
-        self.requests.send(requested).await.ok()
+        self.requests
+            .send(requested)
+            .await
+            .ok()
+            .map(|()| self.nap.ring())
     }
 
     pub async fn call<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Option<T> {
@@ -89,6 +97,7 @@ impl VaultHandle {
     /// For a thread that may block.
     pub fn report(&self, event: Event) {
         self.inputs.blocking_send(Input::Event(event.into())).ok();
+        self.nap.ring();
     }
 
     /// Starts a thread that runs blocking jobs in order, and tells the vault of each.

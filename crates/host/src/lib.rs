@@ -28,6 +28,7 @@ mod forgeries;
 mod handle;
 pub mod http;
 mod metrics;
+mod nap;
 mod outbox;
 mod peers;
 pub mod policy;

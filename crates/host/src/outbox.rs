@@ -1,21 +1,19 @@
 //! The queue of frames between the vault and one link to a peer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::clock;
 use crate::kernel::Wire;
 use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
-use crate::tuning::{PING_AFTER, TIMER_LATENESS, WRITE_BYTES};
+use crate::tuning::{PING_AFTER, WRITE_BYTES};
 
 /// The vault's end of a link's queue. Dropping it ends the link.
 pub struct Outbox {
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
-    delay: Duration,
 }
 
 /// The link's end.
@@ -26,7 +24,6 @@ pub struct Queue {
 }
 
 struct Queued {
-    due: Instant,
     frame: Wire,
     _room: OwnedSemaphorePermit,
 }
@@ -35,14 +32,12 @@ struct Queued {
 pub struct NoRoom;
 
 impl Outbox {
-    pub fn new(delay: Duration) -> (Self, Queue) {
+    pub fn new() -> (Self, Queue) {
         let (queue, receiver) = mpsc::unbounded_channel();
-        let delay = delay.saturating_sub(TIMER_LATENESS);
         (
             Self {
                 queue,
                 room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES)),
-                delay,
             },
             Queue {
                 queue: receiver,
@@ -53,7 +48,7 @@ impl Outbox {
     }
 
     /// Never waits: a slow peer loses frames, and slows nobody else.
-    pub fn post(&self, now: Instant, frame: Wire) -> Result<(), NoRoom> {
+    pub fn post(&self, frame: Wire) -> Result<(), NoRoom> {
         if frame.size() > MAX_FRAME {
             return Err(NoRoom);
         }
@@ -63,13 +58,7 @@ impl Outbox {
             .clone()
             .try_acquire_many_owned(size as u32)
             .map_err(|_| NoRoom)?;
-        self.queue
-            .send(Queued {
-                due: now + self.delay,
-                frame,
-                _room: room,
-            })
-            .ok();
+        self.queue.send(Queued { frame, _room: room }).ok();
         Ok(())
     }
 
@@ -86,18 +75,8 @@ impl Queue {
         {
             self.next = Some(queued?);
         }
-        if let Some(first) = self
-            .next
-            .as_ref()
-            .filter(|first| first.due > Instant::now())
-        {
-            sleep_until(first.due).await;
-        }
         let (now, mut bytes) = (Instant::now(), 0);
-        while let Some(queued) = self
-            .next
-            .take_if(|queued| queued.due <= now && bytes < WRITE_BYTES)
-        {
+        while let Some(queued) = self.next.take_if(|_| bytes < WRITE_BYTES) {
             bytes += queued.frame.size();
             frames.push(queued.frame);
             self.next = self.queue.try_recv().ok();
@@ -115,17 +94,16 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn frames_leave_in_order_and_after_the_delay() {
-        let (outbox, mut queue) = Outbox::new(Duration::from_millis(40));
+    async fn frames_leave_in_order() {
+        let (outbox, mut queue) = Outbox::new();
         let frames = [1, MAX_FRAME - 5, 2].map(|size| Wire::of_host(&vec![7_u8; size]));
         assert_eq!(frames[1].size(), MAX_FRAME);
-        let (posted, mut left) = (Instant::now(), Vec::new());
+        let mut left = Vec::new();
         frames
             .iter()
-            .for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
+            .for_each(|frame| outbox.post(frame.clone()).unwrap());
         while left.len() < frames.len() {
             queue.next_write(&mut left).await.unwrap();
-            assert!((39..=41).contains(&posted.elapsed().as_millis()));
         }
         assert!(
             left.iter()
@@ -136,7 +114,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_link_pings_until_it_is_replaced() {
-        let (outbox, mut queue) = Outbox::new(Duration::ZERO);
+        let (outbox, mut queue) = Outbox::new();
         let began = Instant::now();
         for pings in 0..10 {
             assert!(queue.next_write(&mut Vec::new()).await.unwrap().is_some());
@@ -148,12 +126,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_link_that_carries_reports_makes_no_write_for_a_ping() {
-        let (outbox, mut queue) = Outbox::new(Duration::ZERO);
+        let (outbox, mut queue) = Outbox::new();
         queue.next_write(&mut Vec::new()).await.unwrap();
         tokio::spawn(async move {
             for _ in 0..10 {
                 tokio::time::sleep(PING_AFTER * 3 / 5).await;
-                outbox.post(Instant::now(), Wire::of_host(&0)).unwrap();
+                outbox.post(Wire::of_host(&0)).unwrap();
             }
         });
         let mut frames = Vec::new();
@@ -164,10 +142,10 @@ mod tests {
 
     #[test]
     fn a_peer_that_does_not_read_loses_frames_past_the_bound() {
-        let (outbox, _queue) = Outbox::new(Duration::ZERO);
+        let (outbox, _queue) = Outbox::new();
         let frame = Wire::of_host(&vec![0_u8; (1 << 20) - 4]);
         let taken = (0..100)
-            .filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok())
+            .filter(|_| outbox.post(frame.clone()).is_ok())
             .count();
         assert_eq!(taken, LINK_QUEUE_BYTES / frame.size() - 1);
     }

@@ -153,8 +153,8 @@ pub const LOCATING_PAUSE: Duration = Duration::from_secs(10);
 pub const PING_AFTER: Duration = Duration::from_secs(1);
 /// Frames are gathered into one write until it is this large.
 pub const WRITE_BYTES: usize = 64 << 10;
-/// The runtime's timers fire up to 2 ms late, and by this much on average.
-pub const TIMER_LATENESS: Duration = Duration::from_millis(1);
+/// A box with fewer requests under way, but some, takes no naps. With so many, new ones wake it every few milliseconds.
+pub const REQUESTS_TO_NAP: usize = 16;
 /// With no more than this left to the kernel, a link that backs up shows in the time that a write
 /// takes.
 pub const KERNEL_UNSENT_BYTES: u32 = 16 << 10;

@@ -4,6 +4,7 @@
 
 mod addresses;
 mod congestion;
+mod table;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use addresses::Addresses;
+pub use table::{LinkTable, Linked};
 
 use self::congestion::Congestion;
 use crate::config::Config;
@@ -25,6 +27,7 @@ use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::kernel::{Seat, Unwelcome};
 use crate::metrics::Metrics;
+use crate::nap::Nap;
 use crate::outbox::{Outbox, Queue};
 use crate::sockets;
 use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
@@ -32,7 +35,6 @@ use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKO
 pub struct Peers {
     pub member: Arc<Member>,
     pub addresses: Addresses,
-    pub site_delay: Duration,
     pub vault: VaultHandle,
     pub metrics: Arc<Metrics>,
 }
@@ -70,7 +72,11 @@ impl Peers {
                 name = Name::new(address.clone());
             }
             let began = Instant::now();
-            match call(&mut name, |tcp| self.member.dial(tcp, seat)).await {
+            let dial = |tcp| async {
+                let _vigil = self.vault.nap.vigil();
+                self.member.dial(tcp, seat).await
+            };
+            match call(&mut name, dial).await {
                 Ok(link) => {
                     self.carry(link, began).await;
                     (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
@@ -134,6 +140,7 @@ impl Peers {
 
     /// `None` means that the caller was a blank chip, and has been given the secrets.
     async fn greet(&self, tcp: TcpStream) -> Result<Option<Link>, LinkError> {
+        let _vigil = self.vault.nap.vigil();
         let applicant = match self.member.answer(tcp).await? {
             Greeted::Linked(link) => return Ok(Some(link)),
             Greeted::Blank(applicant) => applicant,
@@ -154,12 +161,13 @@ impl Peers {
     async fn carry(&self, link: Link, began: Instant) {
         let seat = link.seat();
         let (same_site, moved) = self.member.is_near(seat);
-        let (delay, site) = if same_site {
-            (Duration::ZERO, "same")
-        } else {
-            (self.site_delay, "other")
+        let site = if same_site { "same" } else { "other" };
+        let (outbox, queue) = Outbox::new();
+        let linked = Linked {
+            outbox,
+            is_far: !same_site,
+            watch: self.vault.nap.watch(link.socket()).ok(),
         };
-        let (outbox, queue) = Outbox::new(delay);
         let mut congestion = if same_site {
             None
         } else {
@@ -175,10 +183,10 @@ impl Peers {
         let retirement = self.member.retirement(&link);
         tracing::info!(seat, version = link.version(), "linked");
         let (sender, receiver) = link.split();
-        self.vault.tell(Input::LinkUp(seat, outbox)).await;
+        self.vault.tell(Input::LinkUp(seat, linked.into())).await;
         // Each is a task, so that a frame wakes only the code that it concerns.
         let mut halves = JoinSet::new();
-        halves.spawn(send(sender, queue, wrote));
+        halves.spawn(send(sender, queue, self.vault.nap.clone(), wrote));
         halves.spawn(deliver(self.vault.clone(), seat, began, receiver));
         let Err(error) = tokio::select! {
             Some(ended) = halves.join_next() => ended.unwrap_or_else(|it| Err(it.into())),
@@ -210,11 +218,13 @@ async fn deliver(
 async fn send(
     mut sender: Sender,
     mut queue: Queue,
+    nap: Arc<Nap>,
     mut wrote: impl FnMut(usize, Duration),
 ) -> io::Result<Infallible> {
     let mut frames = Vec::new();
     while let Some(ping) = queue.next_write(&mut frames).await {
-        let began = Instant::now();
+        // Room in a full socket would not end a nap.
+        let (began, _vigil) = (Instant::now(), nap.vigil());
         sender = sender.send(ping, &frames).await?;
         let bytes: usize = frames.drain(..).map(|frame| 4 + frame.size()).sum();
         wrote(bytes + ping.map_or(0, |_| 8), began.elapsed());

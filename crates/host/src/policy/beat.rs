@@ -36,7 +36,7 @@ impl Beat {
         if let Some(source) = source.filter(|_| cx.now >= self.next_ask) {
             self.next_ask = cx.now + cx.ticks(PHASE_READING_TICKS);
             let asked_us = micros(cx.now);
-            cx.send(source, Wire::of_host(&Message::AskPhase { asked_us }));
+            cx.send_urgently(source, Wire::of_host(&Message::AskPhase { asked_us }));
         }
     }
 

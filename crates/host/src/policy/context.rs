@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use super::attention::Attention;
 use super::links::Links;
 use super::messages::{LogMessage, Message};
 use super::room::Room;
@@ -41,6 +42,7 @@ pub struct Shared {
     pub store_backlog: [usize; LOGS],
     /// For each log, the peer of each request for pages that is on its way.
     pub lenders: [Vec<Seat>; LOGS],
+    pub attention: Attention,
     pub links: Links,
     pub silences: Silences,
     pub room: Room<StoreJob>,
@@ -75,18 +77,29 @@ impl Context<'_> {
         if frame.for_host().is_some() {
             return self.send_directly(to, frame);
         }
+        // A leader tells itself of its commits too. It has no link to itself, so that would go by a neighbour.
+        if to == self.me.seat() {
+            return;
+        }
         let detour = self.shared.links.detour(self, to);
         let bypass = self.shared.silences.bypass(self, to);
         for between in detour
             .into_iter()
             .chain(bypass.filter(|_| bypass != detour))
         {
+            self.shared.attention.pay(self.situation, between);
             self.send_directly(between, frame.clone().detour(self.me.seat(), to));
         }
         if detour.is_none() {
             self.shared.silences.keep(self.situation, to, &frame);
             self.send_directly(to, frame);
         }
+    }
+
+    /// What comes back on that link must not wait for the end of a nap.
+    pub fn send_urgently(&mut self, to: Seat, frame: Wire) {
+        self.shared.attention.pay(self.situation, to);
+        self.send(to, frame);
     }
 
     pub fn send_directly(&mut self, to: Seat, frame: Wire) {
@@ -97,13 +110,13 @@ impl Context<'_> {
 
     /// To that box's host.
     pub fn say(&mut self, to: Seat, log: usize, message: LogMessage) {
-        self.send(to, Wire::of_host(&Message::Log(log as u8, message)));
+        self.send_urgently(to, Wire::of_host(&Message::Log(log as u8, message)));
     }
 
     pub fn say_to_all(&mut self, log: usize, message: LogMessage) {
         let frame = Wire::of_host(&Message::Log(log as u8, message));
         for &to in &self.situation.linked {
-            self.push(Effect::Send(to, frame.clone()));
+            self.send_urgently(to, frame.clone());
         }
     }
 

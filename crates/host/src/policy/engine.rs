@@ -4,6 +4,8 @@ use std::borrow::BorrowMut;
 use std::time::Duration;
 
 use super::admission::Pressure;
+use super::attention::Attention;
+use super::context::Duty;
 use super::messages::Message;
 use super::tuning::{FLEET_BACKLOG_ATTEMPTS, FRESH_CONTACT_TICKS};
 use super::upkeep::store::Done;
@@ -124,6 +126,18 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         let relay = self.vault.host().borrow().relay.wake_at();
         let relay = relay.filter(|_| !self.vault.has_halted());
         self.vault.wake_at().min(relay.unwrap_or(Duration::MAX))
+    }
+
+    pub fn attention(&self) -> &Attention {
+        &self.vault.host().borrow().shared.attention
+    }
+
+    /// When a nap must end, if the box may take one. It is `wake_at`, but a leader looks for batches at every beat.
+    pub fn nap_until(&self, wake_at: Duration) -> Option<Duration> {
+        let (at, policy) = (self.vault.situation(), self.vault.host().borrow());
+        let beat = policy.leads.then(|| policy.beat.next(at, Duration::ZERO));
+        (policy.shared.duty != Duty::Nothing && self.attention().is_fed(at))
+            .then(|| wake_at.min(beat.unwrap_or(wake_at)))
     }
 
     /// For admission.

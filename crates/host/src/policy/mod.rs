@@ -6,6 +6,7 @@
 //! | [`admission`] | who is served first |
 //! | `beat` | when the leaders cut their entries |
 //! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
+//! | `attention` | which links must wake the vault's thread |
 //! | `links` | which links are sound, and the detours round the others |
 //! | `silences` | the quick way round a link that has just fallen silent |
 //! | `pacing` | how fast a leader sends to followers that lag |
@@ -16,6 +17,7 @@
 //! | `engine` | ties the policy to a vault: events in, effects out |
 
 pub mod admission;
+mod attention;
 mod beat;
 mod candidates;
 mod comparing;
@@ -39,6 +41,7 @@ mod words;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use self::attention::Attention;
 use self::beat::Beat;
 use self::candidates::Candidates;
 use self::comparing::Comparing;
@@ -71,6 +74,8 @@ pub struct Policy {
     logs: Vec<LogPolicy>,
     /// They ride on the next batch, to whichever log.
     last_request: Option<Duration>,
+    /// Any log, as of the last tick.
+    leads: bool,
 }
 
 struct LogPolicy {
@@ -133,6 +138,9 @@ impl Policy {
     /// Takes what another box's host has sent. `files` are those of the log that it is about.
     pub fn receive(&mut self, at: &Situation, files: Files, from: Seat, message: Message) {
         let (cx, log) = (&mut self.shared.at(at), &mut self.logs[files.log()]);
+        if !matches!(message, Message::Links(_)) {
+            cx.shared.attention.pay(at, from);
+        }
         match message {
             Message::Log(_, LogMessage::Leaderless(end)) => log.candidates.heard(cx, from, end),
             Message::Log(_, LogMessage::Digests(its)) => log.comparing.hear(cx, &files, from, &its),
@@ -153,7 +161,7 @@ impl Policy {
             if relay == cx.me {
                 self.relay.hold_append(cx.now, &parcel, &to)
             } else {
-                cx.send(relay.seat(), Wire::relay(parcel, to))
+                cx.send_urgently(relay.seat(), Wire::relay(parcel, to))
             }
         }
         // An acknowledgement goes back the way that the append came. Only a neighbour would pass it on.
@@ -164,7 +172,7 @@ impl Policy {
             match relay.filter(|_| parcel.is_acknowledgement()) {
                 Some(relay) if relay == me => self.relay.hold_acknowledgement(cx.now, to, parcel),
                 Some(relay) => self.relay.hold_acknowledgement(cx.now, relay, parcel),
-                None => cx.send(to, Wire::direct(parcel)),
+                None => cx.send_urgently(to, Wire::direct(parcel)),
             }
         }
     }
@@ -196,6 +204,7 @@ impl Policy {
 
     fn attend(&mut self, at: &Situation, serves: bool, leads: bool) {
         let takes_calls = (self.last_request).is_some_and(|then| at.within(CALLS_TICKS, then));
+        self.leads = leads;
         self.shared.duty = match serves {
             _ if takes_calls || leads => Duty::Clients,
             true => Duty::Votes,
@@ -209,12 +218,16 @@ impl Host for Policy {
         let cx = &mut self.shared.at(at);
         match effect {
             host::Effect::Send { to, frame } => cx.send(to, frame),
-            host::Effect::PassOn { to, frame } => cx.send_directly(to, frame),
+            host::Effect::PassOn { to, frame } => {
+                cx.shared.attention.pay(at, to);
+                cx.send_directly(to, frame)
+            }
             host::Effect::Route { parcels, fed_by } => self.route(at, parcels, fed_by),
             host::Effect::Relay(parcel, to) => self.relay.hold_append(at.now, &parcel, &to),
             host::Effect::Outcome(id, outcome) => cx.push(Effect::Outcome(id, outcome)),
             host::Effect::Journal(job) => {
                 cx.shared.links.note_syncing(true);
+                cx.shared.attention.fed_at = Some(at.now);
                 cx.push(Effect::Journal(job));
             }
             host::Effect::Store(job) => {
@@ -226,6 +239,7 @@ impl Host for Policy {
                 self.overhear(at, &notice);
             }
             host::Effect::Tick => {
+                cx.shared.attention.tick(at);
                 self.beat.keep(cx);
                 silences::tick(cx);
                 for (to, report) in cx.shared.links.tick(at) {

@@ -101,7 +101,7 @@ impl Relay {
 
     pub fn send_acknowledgements(&mut self, cx: &mut Context) {
         for (to, parcels) in self.release_acknowledgements(cx.now) {
-            cx.send(to, Wire::bundle(parcels));
+            cx.send_urgently(to, Wire::bundle(parcels));
         }
     }
 

@@ -120,6 +120,10 @@ pub const PHASE_READING_TICKS: u32 = 25;
 /// The best reading is worth this much less at each new one, so that clocks which drift apart are
 /// followed.
 pub const PHASE_AGING: Duration = Duration::from_micros(100);
+/// A link stays urgent for this long after its last such use.
+pub const URGENT_TICKS: u32 = 30;
+/// A box takes naps while its journal has had work within so many beats. Its relay feeds it at every second one.
+pub const FED_BEATS: u32 = 3;
 
 // Storage.
 
@@ -181,6 +185,9 @@ pub const PAGES_PER_REST: u64 = 10_000;
 pub const PARTITIONS_PER_TICK: u64 = 32;
 /// Between two looks for needless files, and one more for so many files.
 pub const TIDY_TICKS: u32 = 250;
+/// Each seat takes its second look so much later, and so all others. Removals can hold up a disk's syncs, and boxes that
+/// start together would all remove the same files at once.
+pub const TIDY_STAGGER_TICKS: u32 = 5;
 pub const FILES_PER_TIDY_TICK: usize = 16;
 /// Once replaced files have waited a minute for the check, it takes no rests. Erased records must be gone in ten.
 pub const TIDY_PATIENCE_TICKS: u32 = 3000;
@@ -251,6 +258,8 @@ const _: () = {
     assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < POOR_TICKS);
     // Reports and inventories leave in one packet.
     assert!(LINK_REPORT_TICKS == crate::kernel::tuning::CALM_INVENTORY_TICKS);
+    // A reading of the beat that waited for a nap would be wrong.
+    assert!(PHASE_READING_TICKS < URGENT_TICKS);
     assert!(LINK_REPORT_TICKS < HANDOVER_TICKS && HANDOVER_TICKS <= POOR_TICKS);
     assert!(SLOW_LINK_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
 

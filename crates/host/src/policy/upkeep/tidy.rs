@@ -8,7 +8,9 @@ use super::{Absences, Task};
 use crate::kernel::Files;
 use crate::kernel::segments::Name;
 use crate::policy::context::Context;
-use crate::policy::tuning::{FILES_PER_TIDY_TICK, TIDY_PATIENCE_TICKS, TIDY_TICKS};
+use crate::policy::tuning::{
+    FILES_PER_TIDY_TICK, TIDY_PATIENCE_TICKS, TIDY_STAGGER_TICKS, TIDY_TICKS,
+};
 
 #[derive(Default)]
 pub(super) struct Tidy {
@@ -41,7 +43,13 @@ impl Tidy {
     }
 
     pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>) {
-        let ticks = TIDY_TICKS + (names.len() / FILES_PER_TIDY_TICK) as u32;
+        let turn = u32::from(cx.me.seat()) * TIDY_STAGGER_TICKS + files.log() as u32;
+        let stagger = if self.spare.is_none() {
+            turn % TIDY_TICKS
+        } else {
+            0
+        };
+        let ticks = TIDY_TICKS + stagger + (names.len() / FILES_PER_TIDY_TICK) as u32;
         (self.is_listing, self.next_look) = (false, cx.now + cx.ticks(ticks));
         let wanted_after = self.absences.wanted_after(cx, files);
         files.expire_blocks(&names, wanted_after);
