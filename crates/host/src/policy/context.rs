@@ -147,3 +147,25 @@ impl Deref for Context<'_> {
         self.situation
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::fixtures::situation;
+
+    #[test]
+    fn a_frame_for_this_box_itself_does_not_go_round_by_another() {
+        let (mut shared, at) = (Shared::default(), situation(3));
+        while shared.links.detour(&at, 0).is_none() {
+            for (peer, mut report) in shared.links.tick(&at) {
+                (report.echo, report.reaches) = (Some((report.sent, 0)), vec![0]);
+                shared.links.hear(at.now, peer, report);
+            }
+        }
+        let frame = Wire::bundle(Vec::new());
+        shared.at(&at).send(0, frame.clone());
+        assert!(shared.effects.is_empty());
+        shared.at(&at).send(1, frame);
+        assert!(matches!(shared.effects[..], [Effect::Send(1, _)]));
+    }
+}

@@ -5,7 +5,7 @@
 //! |---|---|
 //! | [`admission`] | who is served first |
 //! | `beat` | when the leaders cut their entries |
-//! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
+//! | `routes`, `relay`, `thrift` | how an append reaches a site once, and is handed on there |
 //! | `attention` | which links must wake the vault's thread |
 //! | `links` | which links are sound, and the detours round the others |
 //! | `silences` | the quick way round a link that has just fallen silent |
@@ -34,6 +34,7 @@ mod relay;
 mod room;
 mod routes;
 mod silences;
+mod thrift;
 pub mod tuning;
 mod upkeep;
 mod words;
@@ -240,6 +241,7 @@ impl Host for Policy {
             }
             host::Effect::Tick => {
                 cx.shared.attention.tick(at);
+                self.relay.tick(at, &cx.shared.links);
                 self.beat.keep(cx);
                 silences::tick(cx);
                 for (to, report) in cx.shared.links.tick(at) {

@@ -6,6 +6,7 @@
 //!
 //! Half is enough. A leader's own site has a whole wide-area round trip in which to answer, so with nine boxes a
 //! site it needs 14 prompt answers from elsewhere, and a round brings 20. The other half is fed one round later.
+//! While 16 will do, a round feeds [one fewer](super::thrift), and each has its turn within three.
 //!
 //! Raft does not know of this. To it, a relay is a network that delays messages, and loses them if it fails.
 
@@ -13,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::context::Context;
+use super::links::Links;
+use super::thrift::is_thrifty;
 use super::tuning::MAX_FRAME;
 use crate::kernel::order::Incarnation;
 use crate::kernel::{LOGS, Parcel, Seat, Situation, Wire};
@@ -36,6 +39,7 @@ pub struct Relay {
     acknowledgements_due: Duration,
     /// Those whom the last round fed, and who have yet to answer.
     awaited: BTreeSet<Seat>,
+    is_thrifty: bool,
 }
 
 impl Relay {
@@ -51,6 +55,14 @@ impl Relay {
 
     pub fn follow_seats(&mut self, cx: &Situation) {
         self.site = cx.boxes().filter(|it| cx.is_in_this_site(*it)).collect();
+    }
+
+    pub fn tick(&mut self, at: &Situation, links: &Links) {
+        let is_relay = (self.arrived.iter().flatten()).any(|then| at.within(1, *then));
+        self.is_thrifty = is_relay && {
+            let sound = BTreeSet::from_iter(links.sound(at));
+            is_thrifty(at, links.round_trips().filter(|it| sound.contains(&it.0)))
+        };
     }
 
     pub fn hold_append(&mut self, now: Duration, append: &Parcel, to: &[Incarnation]) {
@@ -124,7 +136,7 @@ impl Relay {
             fed.extend(
                 neighbours
                     .into_iter()
-                    .take(self.site.len() / 2)
+                    .take((self.site.len() / 2).saturating_sub(self.is_thrifty.into()))
                     .chain([&self.me]),
             );
             (self.round_due, self.awaited) = (None, fed.clone());
@@ -175,9 +187,9 @@ impl Relay {
         self.beat / 3
     }
 
-    /// By then, two rounds would have come if the other sites had anything to send.
+    /// By then, every box would have had its round if the other sites had anything to send.
     fn longest_hold(&self) -> Duration {
-        2 * self.beat + self.round_patience()
+        (2 + u32::from(self.is_thrifty)) * self.beat + self.round_patience()
     }
 }
 

@@ -122,8 +122,12 @@ pub const PHASE_READING_TICKS: u32 = 25;
 pub const PHASE_AGING: Duration = Duration::from_micros(100);
 /// A link stays urgent for this long after its last such use.
 pub const URGENT_TICKS: u32 = 30;
-/// A box takes naps while its journal has had work within so many beats. Its relay feeds it at every second one.
-pub const FED_BEATS: u32 = 3;
+/// A box takes naps while its journal has had work within so many beats. Its relay feeds it at every second or third.
+pub const FED_BEATS: u32 = 4;
+/// With fewer boxes in a site, a smaller round would not reach them all in three turns.
+pub const THRIFTY_SITE_BOXES: usize = 6;
+/// Over a shorter round trip, a commit would wait for the third turn in the leader's own site.
+pub const THRIFTY_TRIP_BEATS: u32 = 5;
 
 // Storage.
 

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Absences, Task};
-use crate::kernel::Files;
 use crate::kernel::segments::Name;
+use crate::kernel::{Files, Seat};
 use crate::policy::context::Context;
 use crate::policy::tuning::{
     FILES_PER_TIDY_TICK, TIDY_PATIENCE_TICKS, TIDY_STAGGER_TICKS, TIDY_TICKS,
@@ -42,14 +42,14 @@ impl Tidy {
         (self.keeps_since).is_some_and(|it| !cx.within(TIDY_PATIENCE_TICKS, it))
     }
 
+    fn rest_ticks(&self, seat: Seat, log: usize, files: usize) -> u32 {
+        let turn = (u32::from(seat) * TIDY_STAGGER_TICKS + log as u32) % TIDY_TICKS;
+        let stagger = if self.spare.is_none() { turn } else { 0 };
+        TIDY_TICKS + stagger + (files / FILES_PER_TIDY_TICK) as u32
+    }
+
     pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>) {
-        let turn = u32::from(cx.me.seat()) * TIDY_STAGGER_TICKS + files.log() as u32;
-        let stagger = if self.spare.is_none() {
-            turn % TIDY_TICKS
-        } else {
-            0
-        };
-        let ticks = TIDY_TICKS + stagger + (names.len() / FILES_PER_TIDY_TICK) as u32;
+        let ticks = self.rest_ticks(cx.me.seat(), files.log(), names.len());
         (self.is_listing, self.next_look) = (false, cx.now + cx.ticks(ticks));
         let wanted_after = self.absences.wanted_after(cx, files);
         files.expire_blocks(&names, wanted_after);
@@ -64,5 +64,31 @@ impl Tidy {
         (self.needless, self.spare) = (needless, Some(unused));
         let keeps_any = self.remnants().next().is_some();
         self.keeps_since = keeps_any.then(|| self.keeps_since.unwrap_or(cx.now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kernel::LOGS;
+
+    #[test]
+    fn no_two_logs_of_45_boxes_that_start_together_remove_files_in_the_same_tick() {
+        let looks = |tidy: Tidy| {
+            let all = (0..45).flat_map(|seat| (0..LOGS).map(move |log| (seat, log)));
+            BTreeSet::from_iter(all.map(|(seat, log)| tidy.rest_ticks(seat, log, 0)))
+        };
+        let first = looks(Tidy::default());
+        assert_eq!(first.len(), 45 * LOGS);
+        assert!(
+            first
+                .iter()
+                .all(|it| (TIDY_TICKS..2 * TIDY_TICKS).contains(it))
+        );
+        let later = Tidy {
+            spare: Some(Vec::new()),
+            ..Tidy::default()
+        };
+        assert_eq!(looks(later), [TIDY_TICKS].into());
     }
 }
