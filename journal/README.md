@@ -120,6 +120,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Sending each entry once to a site](relays.md)
 - [A common beat](a-common-beat.md), and half a site at a time
 - [What wakes 45 boxes](what-wakes-45-boxes.md): the frames, the roofline, a needless wait of 3 ms, and the slow start
+- [Naps, and smaller rounds](naps.md): who wakes and why, links that wake nobody, and a fifth fewer syncs
 - [What applying a try costs](applying-a-try.md)
 - [Shorter pauses](short-pauses.md) when a leader or a site goes
 - [Wide links that lose packets](lossy-links.md)

@@ -85,6 +85,8 @@ A search could stop at the tables that are older than the batch's stamp. But mem
 
 ## The slow start: not mended
 
+It was [found and mended later](bugs/all-boxes-remove-files-at-once.md).
+
 A profile by the second, of 15 boxes on four cores, had a p99 of 131 to 151 ms in every second but one, which had 272. **In that second the stores' threads took 0.67 cores, against 0.02.**
 Each box begins its scrub 10 s after it starts, all have the same files, and a benchmark starts them together a few seconds before its load. So all read their largest files at once. Each seat now begins 220 ms after the one before.
 

@@ -569,6 +569,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [The simulator demanded that an order open a later closing](order-for-an-open-vault.md)
 - [The simulator demanded still logs in the middle of a rotation](still-logs-in-a-rotation.md)
 - [A test met its own lock on a chip's file](test-meets-its-own-lock.md)
+- [All boxes removed their files at once, ten seconds after a start](all-boxes-remove-files-at-once.md)
 - [Two tests of the simulator drafted an order with a used serial](test-drafts-a-stale-serial.md)
 - [A refund hid a held try from the script that makes a release's fleet](refund-hides-a-held-try.md)
 - [A test blamed a slow disk for the phone's own network](test-blames-a-disk-for-the-phones-way.md)
