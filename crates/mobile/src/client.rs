@@ -58,7 +58,9 @@ fn client(
     transport: impl Transport + 'static,
     allow_test_fleets: bool,
 ) -> Result<rust::Client, BadFleet> {
-    if allow_test_fleets {
+    // Only a test fleet needs that client, which is made for load tests.
+    let is_for_tests = fleet.test_fleet || fleet.predecessor.iter().any(|it| it.test_fleet);
+    if allow_test_fleets && is_for_tests {
         rust::Client::allowing_test_fleets(fleet, transport)
     } else {
         rust::Client::with_transport(fleet, transport)
