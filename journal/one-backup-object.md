@@ -50,23 +50,44 @@ Only the chosen ones were built.
 
 Each call first asks for credentials, the status and the version. A prepared restore does that ahead, and then sends one call, as an `Account` does. A reset adds three calls to learn its version.
 
-These are from `backup.py --times`: unprepared, at the standard cost, with the password check on, and so with up to two stretches. They are upper bounds. The builds were debug builds, the machine was busy, and the script relays each call and runs a program for each token.
+These are from `backup.py --times 70`: each request to the vault or the service is held for 70 ms, and the three boxes have no distance between them. The cost is the standard one, and the password check is on unless a row says otherwise. **The waits are upper bounds,** and the CPU time says more: Rust was not a release build, the four cores were shared with compilers, and a script relays each call. Kotlin's library was built before the two changes below.
 
-| ms: median (worst) of five | Rust | Node | Kotlin | Swift |
-|---|---|---|---|---|
-| `turn_on` | 559 (636) | 699 (773) | 675 (931) | 565 (819) |
-| `check_password` | 398 (414) | 288 (363) | 462 (493) | 388 (521) |
-| `change_password` | 741 (774) | 668 (705) | 843 (997) | 775 (817) |
-| `status` | 133 (139) | 72 (86) | 164 (171) | 154 (167) |
-| `recovery_code` | 140 (144) | 65 (75) | 171 (193) | 144 (156) |
-| `restore_with_code` | 3 (8) | 9 (11) | 15 (16) | 9 (12) |
-| `restore` | 512 (589) | 674 (684) | 688 (789) | 662 (688) |
-| `start_over` | 793 (840) | 942 (980) | 1045 (1057) | 917 (966) |
-| `turn_off` | 297 (328) | 386 (460) | 366 (403) | 360 (377) |
+| ms of wait (and of CPU), median of five | requests | Rust | Node | Kotlin | Swift |
+|---|---|---|---|---|---|
+| `restore`, from the tap, with no check | 1 | 101 (10) | 157 (80) | 138 (50) | 106 (20) |
+| `restore`, from the tap | 1 | 292 (490) | 501 (750) | 401 (310) | 281 (430) |
+| `restore`, unprepared | 5 | 774 (890) | 1,191 (1,840) | 1,093 (1,030) | 809 (1,040) |
+| `change_password`, from the tap, with no check | 8 | 919 (20) | 816 (220) | 966 (70) | 928 (90) |
+| `change_password`, from the tap | 8 | 918 (360) | 822 (740) | 1,273 (370) | 929 (510) |
+| `change_password`, unprepared | 8 | 1,013 (1,020) | 1,028 (1,360) | 1,428 (960) | 1,000 (1,050) |
+| `turn_on` | 6 | 915 (940) | 1,246 (1,700) | 1,266 (1,020) | 939 (880) |
+| `status` | 3 | 326 (0) | 278 (70) | 347 (20) | 331 (80) |
+| `recovery_code` | 3 | 322 (0) | 279 (100) | 347 (30) | 330 (80) |
+| `check_password` | 3 | 513 (500) | 566 (680) | 777 (460) | 476 (510) |
+| `restore_with_code` | 0 | 5 (0) | 17 (10) | 19 (20) | 12 (10) |
+| `start_over` | 10 | 1,513 (1,180) | 1,777 (1,890) | 1,775 (1,140) | 1,473 (1,190) |
+| `turn_off` | 5 | 658 (520) | 721 (860) | 644 (490) | 620 (590) |
+
+The check's stretch was the largest avoidable part. Two changes were timed by turns, seven times each, on that link:
+
+| change | call | before, ms | after |
+|---|---|---|---|
+| Rust stretches the check on four threads, and not one | `check_password` | 673 (601 to 812) | 486 (431 to 576) |
+| The check is stretched while the reset is recalled | `change_password` in Node | 1,302 (1,096 to 1,618) | 1,013 (935 to 1,161) |
+| Both | `change_password` in Rust | 1,339 (1,289 to 1,709) | 999 (972 to 1,155) |
+
+Two gaps are left. A restore with the check waits for a whole stretch after its key has come. To store the check later would lose it whenever the app ends first. And a change ignores `prepare`'s look, which is three of its eight requests. Rule 5 would now make that look safe to use.
+
+For an `Account`, `bench/tap` ran on three of those cores, with five screens each and release builds:
+
+| median ms | typed: wait (CPU) | pasted |
+|---|---|---|
+| the terminal | 94 (1,511) | 239 (374) |
+| Chromium with shared memory | 138 (2,810) | 347 (890) |
 
 ## What the tests catch
 
-The kill test kills the Rust app and the Node app 212 times each. In TypeScript we took out one rule at a time, and a test failed each time: storing the key first, heeding the note, comparing the version, recalling the reset, and the tabs' lock.
+The kill test kills the Rust app and the Node app 224 times each. In TypeScript we took out one rule at a time, and a test failed each time: storing the key first, heeding the note, comparing the version, recalling the reset, and the tabs' lock.
 
 ## Taking turns
 

@@ -10,4 +10,4 @@ A later independent test found both halves incomplete. "Lose this phone" in a st
 
 **Cost.** None.
 
-**Test.** `clients/typescript/test/example-page.ts`, which has two stale tabs and a pass that goes bad.
+**Test.** `clients/typescript/test/example-page.ts`, which has a pass that goes bad. It had two stale tabs, until the page began to start over under its one name, and so to clear nothing.
