@@ -31,6 +31,11 @@ impl Ledger {
         if matches!(&enacted.1, CharterCommand::Amend(it) if it.order.change == Provision::Rotate) {
             self.disks_given_up = self.in_force.epochs.departed.len();
         }
+        if let CharterCommand::ReopenedInexactly(_) = enacted.1 {
+            let names = |it: &Provision| matches!(it, Provision::Successor { .. });
+            let has_named = self.provisions().any(names);
+            self.is_inexact_since_a_successor = has_named;
+        }
         self.charter_commands.push(enacted);
     }
 
@@ -116,11 +121,7 @@ impl Ledger {
 
     /// Whether an order has given up exactness since a successor was named. Boxes of 0.3.0 do not ask.
     pub(crate) fn may_have_undone_a_leaving(&self) -> bool {
-        let commands = self.charter_commands.iter().map(|(_, command)| command);
-        let names = |it: &CharterCommand| matches!(it, CharterCommand::Amend(it) if matches!(it.order.change, Provision::Successor { .. }));
-        self.in_force.format >= AFTER_0_3_0
-            && (commands.skip_while(|it| !names(it)))
-                .any(|it| matches!(it, CharterCommand::ReopenedInexactly(_)))
+        self.in_force.format >= AFTER_0_3_0 && self.is_inexact_since_a_successor
     }
 
     /// The newest first.

@@ -87,6 +87,8 @@ pub struct Ledger {
     /// Loading met a block that does not open.
     pub(crate) found_damage: bool,
     charter_commands: Vec<Enacted>,
+    /// It follows from those.
+    is_inexact_since_a_successor: bool,
     in_force: InForce,
     /// This log's part, without the top-ups.
     founders_allowance: u64,
@@ -155,6 +157,7 @@ impl Ledger {
             open: Open::after(Position::GENESIS),
             found_damage: false,
             charter_commands: Vec::new(),
+            is_inexact_since_a_successor: false,
             disks_given_up: 0,
             in_force: keys.founding().clone(),
             founders_allowance: keys.founding().charter.allowance / LOGS as u64,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hushvault_protocol::Version;
 use hushvault_protocol::pace::QuickSites;
 
-use super::tallying::{refund_a_repeat, tally, unblock};
+use super::tallying::{propose_over_the_hold, tally, unblock};
 use crate::base::tuning::LATE_TICKS;
 use crate::base::{LOGS, RequestId};
 use crate::consensus::context::Context;
@@ -58,21 +58,19 @@ pub(crate) fn place(
             attempt.version = head.version_in_lanes(&attempt);
             attempt.pardon = pardon;
             head.mark_repeats(&mut attempt, oldest_format(logs));
-            refund_a_repeat(cx, &mut logs[lane], head);
             let is_distant = logs[lane].consensus.reach(cx) >= Reach::LedElsewhere;
-            let proposer = &mut logs[lane].proposer;
-            proposer.totals.attempts += 1;
-            proposer.totals.distant_attempts += u64::from(is_distant);
-            if let Some(successor) = successor.filter(|_| lane == home).cloned() {
-                let rewrite = Command::Rewrite(Box::new(Rewrite {
+            let totals = &mut logs[lane].proposer.totals;
+            totals.attempts += 1;
+            totals.distant_attempts += u64::from(is_distant);
+            let command = match successor.filter(|_| lane == home).cloned() {
+                Some(successor) => Command::Rewrite(Box::new(Rewrite {
                     attempt,
                     from,
                     successor,
-                }));
-                proposer.commit_with(cx, Some(request_id), (rewrite, head));
-            } else {
-                proposer.commit(cx, Some(request_id), command(attempt));
-            }
+                })),
+                None => command(attempt),
+            };
+            propose_over_the_hold(cx, &mut logs[lane], Some(request_id), (command, head));
             return lane;
         }
         unblock(cx, logs, lane, head);

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use super::lanes::{distance, pardon, untallied_hold, views};
-use crate::base::LOGS;
+use crate::base::{LOGS, RequestId};
 use crate::consensus::context::Context;
 use crate::consensus::raft::Reach;
 use crate::consensus::replica::{Logs, Replica};
@@ -55,7 +55,21 @@ pub(super) fn tally(cx: &Context, logs: &mut Logs, lane: usize, head: &Head, hel
     true
 }
 
-/// Comes before whatever may end the lane's hold, since nothing else shows whose charge that is. Says whether it was due.
+/// For whatever may end the lane's hold. A refund that is due goes first, since nothing else shows whose charge that is.
+pub(super) fn propose_over_the_hold(
+    cx: &Context,
+    lane: &mut Replica,
+    waiter: Option<RequestId>,
+    (command, head): (Command, &Head),
+) {
+    refund_a_repeat(cx, lane, head);
+    match command.needs_head() {
+        Some(_) => lane.proposer.commit_with(cx, waiter, (command, head)),
+        None => lane.proposer.commit(cx, waiter, command),
+    }
+}
+
+/// Says whether it was due.
 pub(super) fn refund_a_repeat(cx: &Context, lane: &mut Replica, head: &Head) -> bool {
     let refund = lane.ledger.refund_of_a_repeat(head);
     (refund.map(|it| lane.proposer.commit(cx, None, it))).is_some()
@@ -73,9 +87,8 @@ pub(super) fn copy_ahead(cx: &Context, logs: &mut Logs, head: &Head, id: TryId) 
         if let Some((_, held)) = untallied_hold(logs, head, id)
             && over.is_none_or(|over| tallies.has(over))
         {
-            refund_a_repeat(cx, &mut logs[named], head);
             let copy = Command::hold_copy(account, held, over);
-            logs[named].proposer.commit(cx, None, copy);
+            propose_over_the_hold(cx, &mut logs[named], None, (copy, head));
             // Or another box's batch would tell that lane of the hold first, and let the answer overtake the copy.
             if logs[named].consensus.reach(cx) >= Reach::LedElsewhere {
                 logs[named].proposer.close_at_next_poll(cx);
@@ -134,9 +147,8 @@ pub(super) fn shut(cx: &Context, logs: &mut Logs, head: &Head) {
         // A lane that holds a later try waits only for this box to pass its floor.
         let is_needed = over.is_none_or(|over| head.tallies.is_before(over, naming));
         if !over.is_some_and(|over| tally(cx, logs, lane, head, over)) && is_needed {
-            refund_a_repeat(cx, &mut logs[lane], head);
             let copy = Command::hold_copy(account, naming, over);
-            logs[lane].proposer.commit(cx, None, copy);
+            propose_over_the_hold(cx, &mut logs[lane], None, (copy, head));
         }
     }
 }
