@@ -230,8 +230,7 @@ impl Proposer {
             self.close(cx);
         }
         if self.closes <= cx.now {
-            // Just in time for the next entry of a leader in this site.
-            self.closes = cx.host.next_beat(cx, cx.tuning.batch / 10);
+            self.closes = cx.host.next_beat(cx, cx.tuning.batch_lead());
         }
         due
     }
