@@ -17,7 +17,7 @@ use crate::handle::{Input, VaultHandle};
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
 use crate::policy::Event;
-use crate::policy::admission::{Batches, Finishes, Gathering, Rank, Shares, Uses};
+use crate::policy::admission::{Batches, Gathering, Rank, Shares, Uses};
 use crate::tuning::{FULL_PERCENT, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
@@ -31,9 +31,6 @@ pub struct Admission {
     queue: Mutex<Shares<Waiting>>,
     batches: Mutex<Batches>,
     pub slots: Slots,
-    /// Finishes that have had their turn in the queue, and wait for the end of the beat. A starved box may wake only after
-    /// that, so the time is kept.
-    aside: Mutex<(Vec<(Rank, Waiting)>, Duration)>,
     pub uses: Uses,
     epoch: Instant,
     has_work: Notify,
@@ -51,7 +48,6 @@ impl Admission {
             queue: Mutex::default(),
             batches: Mutex::default(),
             slots: Slots::new(epoch),
-            aside: Mutex::default(),
             uses: Uses::default(),
             epoch,
             has_work: Notify::new(),
@@ -99,7 +95,7 @@ impl Admission {
         }
         self.refuse_overdue(&mut queue);
         let most = lock(&self.batches).most(queue.len() / workers, queue.is_flooded(now));
-        let mut batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
+        let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
         self.tell_room(&queue);
         if batch.len() == most {
             self.has_work.notify_one();
@@ -107,26 +103,7 @@ impl Admission {
         if !batch.is_empty() {
             (self.slots).tell(|it| it.note_batch(now, batch.len(), queue.len()));
         }
-        self.put_finishes_aside(now, &mut batch);
         batch
-    }
-
-    /// Or adds those that have waited, if it is their time.
-    fn put_finishes_aside(&self, now: Duration, batch: &mut Vec<(Rank, Waiting)>) {
-        let (aside, due) = &mut *lock(&self.aside);
-        // A lone `finish` would probably wait in vain, and the alarm is work too.
-        let has_company = batch.len() + aside.len() > 1;
-        let is_due = !aside.is_empty() && (now >= *due || Gathering::is_enough(aside.len()));
-        match self.slots.finishes() {
-            Finishes::WaitUntil(then) if has_company && !is_due => {
-                *due = then;
-                aside.extend(batch.extract_if(.., |it| it.0 == Rank::Finishing));
-            }
-            _ => batch.append(aside),
-        }
-        if !aside.is_empty() {
-            self.slots.come_back();
-        }
     }
 
     pub fn note_round(&self, calls: usize, took: Duration) {

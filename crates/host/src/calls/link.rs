@@ -249,7 +249,6 @@ impl Drop for Delivery {
 mod tests {
     use std::iter::{once, repeat_with};
 
-    use futures_util::FutureExt;
     use hushvault_link::handshake::GatewayId;
 
     use super::*;
@@ -299,25 +298,6 @@ mod tests {
             for size in sizes {
                 assert_eq!(admission.next_batch(workers).await.len(), size);
             }
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn finishes_that_were_put_aside_begin_at_the_beats_end_or_as_soon_after_as_the_box_wakes()
-    {
-        for woken_ms in [10, 13] {
-            let link = link();
-            let (admission, ms) = (&link.calls.admission, Duration::from_millis);
-            admission.slots.tell(|it| it.departures.every = ms(12));
-            tokio::time::advance(ms(1)).await;
-            for rank in [Rank::Finishing, Rank::Opening, Rank::Finishing] {
-                admission.enter(Delivery::new(&link, 0, &[], Priority::of(rank)), None);
-            }
-            let ranks =
-                async || Vec::from_iter(admission.next_batch(1).await.iter().map(|it| it.0));
-            assert_eq!(ranks().await, [Rank::Opening]);
-            tokio::time::advance(ms(woken_ms - 1)).await;
-            assert_eq!(ranks().now_or_never(), Some(vec![Rank::Finishing; 2]));
         }
     }
 

@@ -18,7 +18,7 @@ use super::link::Delivery;
 use crate::handle::{Outcomes, VaultHandle};
 use crate::kernel::Outcome;
 use crate::kernel::calls::{Call, Ending, Extent, Reading, Requesting, Step};
-use crate::policy::admission::{Finishes, Rank};
+use crate::policy::admission::Rank;
 use crate::tuning::OUTCOMES_IN_A_ROUND;
 
 type Steps = Vec<(Delivery, Step)>;
@@ -67,7 +67,7 @@ pub async fn work(calls: Arc<Calls>, workers: usize) {
         }
         let (began, taken) = (Instant::now(), batch.as_ref().map(Vec::len));
         let mut batch = batch.unwrap_or_default();
-        if !batch.is_empty() && calls.admission.slots.finishes() == Finishes::GoFirst {
+        if !batch.is_empty() && calls.admission.slots.is_last() {
             let finishes = Vec::from_iter(batch.extract_if(.., |it| it.0 == Rank::Finishing));
             if !finishes.is_empty() {
                 worker.advance(&mut worker.begin(finishes).collect()).await;

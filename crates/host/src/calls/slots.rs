@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::alarm::Alarm;
 use crate::lock;
-use crate::policy::admission::{Finishes, Gathering};
+use crate::policy::admission::Gathering;
 
 pub struct Slots {
     epoch: Instant,
@@ -61,13 +61,8 @@ impl Slots {
         holds
     }
 
-    pub fn finishes(&self) -> Finishes {
-        lock(&self.state).gathering.finishes(self.epoch.elapsed())
-    }
-
-    /// Has a worker woken when the next slot begins.
-    pub fn come_back(&self) {
-        self.await_next(&mut lock(&self.state));
+    pub fn is_last(&self) -> bool {
+        lock(&self.state).gathering.is_last(self.epoch.elapsed())
     }
 
     /// For a link that has just read so many calls, if it is to read no more until the next slot.

@@ -4,8 +4,7 @@
 //! empty. So the beat is cut into slots, and the calls that come in one slot begin together in the next. A call that
 //! comes in a slot which has had no round begins at once.
 //!
-//! A `finish` gains nothing before the box's batch leaves, so most wait for the last slot but one. The last begins
-//! just in time for that batch.
+//! One slot begins just in time for the box's batch, so a `finish` loses next to nothing by that wait.
 //!
 //! Only the clock, the number and kind of calls and the time of earlier rounds have a say.
 //! See `journal/calls-in-rounds.md`.
@@ -20,15 +19,6 @@ pub struct Departures {
     /// Any one of them.
     pub at: Duration,
     pub every: Duration,
-}
-
-/// What a round does with its finishes.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Finishes {
-    WaitUntil(Duration),
-    Begin,
-    /// They will only just catch the batch.
-    GoFirst,
 }
 
 #[derive(Default)]
@@ -72,18 +62,10 @@ impl Gathering {
         from + Duration::from_nanos_u128(ahead % self.slot().as_nanos())
     }
 
-    /// A box that does not keep up gains nothing by putting finishes aside, or by splitting its rounds.
-    pub fn finishes(&self, now: Duration) -> Finishes {
-        if self.departures.every.is_zero() || now < self.full_until {
-            return Finishes::Begin;
-        }
-        let spare = self.until_departure(now).saturating_sub(self.lead());
-        // Each bound lies halfway between two slots.
-        match spare.checked_sub(self.slot() * 3 / 2) {
-            Some(wait) => Finishes::WaitUntil(now + wait),
-            None if spare < self.slot() / 2 => Finishes::GoFirst,
-            None => Finishes::Begin,
-        }
+    /// Whether a round's finishes will only just catch the batch. A full box gains more by not splitting its rounds.
+    pub fn is_last(&self, now: Duration) -> bool {
+        let is_gathering = !self.departures.every.is_zero() && now >= self.full_until;
+        is_gathering && self.until_departure(now) < self.lead() + self.slot() / 2
     }
 
     fn slot(&self) -> Duration {
@@ -157,24 +139,14 @@ mod tests {
     }
 
     #[test]
-    fn no_finish_is_put_aside_beyond_the_last_slot_but_one_or_at_a_full_box() {
+    fn finishes_go_first_once_a_beat_and_never_at_a_full_box() {
         let mut gathering = Gathering::default();
         gathering.departures.every = us(12_000);
-        let mut now = gathering.next_slot(us(12_000));
-        let (mut waits, mut rest) = (Vec::new(), Vec::new());
-        while now < us(24_000) {
-            match gathering.finishes(now) {
-                Finishes::WaitUntil(then) => waits.push(then),
-                other => rest.push((now, other)),
-            }
-            now = gathering.next_slot(now);
-        }
-        let last = us(24_000) - HANDING_OVER;
-        let before = last - LONGEST_SLOT;
-        assert!(rest == [(before, Finishes::Begin), (last, Finishes::GoFirst)]);
-        assert_eq!(waits, [before - LONGEST_SLOT / 2; 4]);
-        gathering.note_batch(now, CALLS_IN_A_BATCH, 0);
-        assert!(gathering.finishes(now) == Finishes::Begin);
+        let slots = std::iter::successors(Some(us(0)), |now| Some(gathering.next_slot(*now)));
+        let last = Vec::from_iter(slots.skip(1).take(12).filter(|it| gathering.is_last(*it)));
+        assert_eq!(last, [12_000, 24_000].map(|it| us(it) - HANDING_OVER));
+        gathering.note_batch(us(0), CALLS_IN_A_BATCH, 0);
+        assert!(!gathering.is_last(last[0]));
     }
 
     #[test]
