@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::clock::FleetClock;
 use crate::lock;
 use crate::policy::Engine;
-use crate::policy::admission::{Departures, Pressure};
+use crate::policy::admission::Pressure;
 use crate::tuning::{CONTACTS_GLANCE, DISK_PATIENCE, PRESSURE_GLANCE};
 
 pub struct AdmissionState {
@@ -20,7 +20,6 @@ pub struct AdmissionState {
 #[derive(Default)]
 struct Notes {
     pressure: Pressure,
-    departures: Departures,
     noted_at: Duration,
     contacts_due: Duration,
 }
@@ -47,20 +46,12 @@ impl AdmissionState {
         }
     }
 
-    /// By a clock that began then.
-    pub fn departures(&self, epoch: Instant) -> Departures {
-        let Departures { at, every } = lock(&self.notes).departures;
-        let at = self.epoch + at - epoch;
-        Departures { at, every }
-    }
-
     /// For the vault's thread, which comes by so often that it can skip a turn.
     pub fn note_pressure(&self, engine: &Engine) {
         let now = self.now();
         if let Ok(mut notes) = self.notes.try_lock()
             && now >= notes.noted_at + PRESSURE_GLANCE
         {
-            notes.departures = engine.departures(now);
             (notes.pressure, notes.noted_at) = (engine.pressure(), now);
             if notes.noted_at >= notes.contacts_due {
                 notes.contacts_due = notes.noted_at + CONTACTS_GLANCE;

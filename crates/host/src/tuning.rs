@@ -111,8 +111,6 @@ pub const READ_BYTES: usize = 32 << 10;
 /// While this much waits to be written, nothing is read, so a sender that never reads piles
 /// nothing up.
 pub const MAX_UNSENT_BYTES: usize = 64 << 10;
-/// Before a gateway whose socket is full is written to again. The socket holds far more than that time's answers.
-pub const FULL_SOCKET_PAUSE: Duration = Duration::from_millis(2);
 /// What a call that is refused for lack of time costs its gateway in time unread. Even refusals are work, so
 /// no gateway gets more than 20,000 a second.
 pub const REFUSED_CALL: Duration = Duration::from_micros(50);

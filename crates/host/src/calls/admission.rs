@@ -11,13 +11,11 @@ use tokio::time::{Instant, sleep};
 
 use super::gateways::Gateways;
 use super::link::Delivery;
-use super::slots::Slots;
-use crate::alarm::Alarm;
 use crate::handle::{Input, VaultHandle};
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
 use crate::policy::Event;
-use crate::policy::admission::{Batches, Gathering, Rank, Shares, Uses};
+use crate::policy::admission::{Batches, Rank, Shares, Uses};
 use crate::tuning::{FULL_PERCENT, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
@@ -30,7 +28,6 @@ pub struct Waiting {
 pub struct Admission {
     queue: Mutex<Shares<Waiting>>,
     batches: Mutex<Batches>,
-    pub slots: Slots,
     pub uses: Uses,
     epoch: Instant,
     has_work: Notify,
@@ -43,13 +40,11 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(gateways: Arc<Gateways>, metrics: Arc<Metrics>) -> Self {
-        let epoch = Instant::now();
         Self {
             queue: Mutex::default(),
             batches: Mutex::default(),
-            slots: Slots::new(epoch),
             uses: Uses::default(),
-            epoch,
+            epoch: Instant::now(),
             has_work: Notify::new(),
             gateways,
             cpu_percent: 0.into(),
@@ -68,19 +63,26 @@ impl Admission {
         let mut queue = lock(&self.queue);
         // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.
         let is_first = queue.is_empty() || queue.pressure.backlog >= 1.0;
-        let was_short = !Gathering::is_enough(queue.len());
         match queue.push(self.now(), gateway, priority, Waiting { delivery, opened }) {
             Some(refused) => self.refuse(refused),
-            None if is_first || (was_short && Gathering::is_enough(queue.len())) => {
-                self.has_work.notify_one()
-            }
+            None if is_first => self.has_work.notify_one(),
             None => {}
         }
     }
 
     pub async fn next_batch(&self, workers: usize) -> Vec<(Rank, Waiting)> {
         loop {
-            let batch = self.take_batch(workers);
+            let (batch, most) = {
+                let (mut queue, now) = (lock(&self.queue), self.now());
+                self.refuse_overdue(&mut queue);
+                let most = lock(&self.batches).most(queue.len() / workers, queue.is_flooded(now));
+                let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
+                self.tell_room(&queue);
+                (batch, most)
+            };
+            if batch.len() == most {
+                self.has_work.notify_one();
+            }
             if !batch.is_empty() {
                 return batch;
             }
@@ -88,31 +90,8 @@ impl Admission {
         }
     }
 
-    fn take_batch(&self, workers: usize) -> Vec<(Rank, Waiting)> {
-        let (mut queue, now) = (lock(&self.queue), self.now());
-        if self.slots.hold(now, queue.len()) {
-            return Vec::new();
-        }
-        self.refuse_overdue(&mut queue);
-        let most = lock(&self.batches).most(queue.len() / workers, queue.is_flooded(now));
-        let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
-        self.tell_room(&queue);
-        if batch.len() == most {
-            self.has_work.notify_one();
-        }
-        if !batch.is_empty() {
-            (self.slots).tell(|it| it.note_batch(now, batch.len(), queue.len()));
-        }
-        batch
-    }
-
     pub fn note_round(&self, calls: usize, took: Duration) {
         lock(&self.batches).note_round(calls, took);
-    }
-
-    pub async fn keep_slots(&self, alarm: Alarm) {
-        let ended = self.slots.keep(alarm, &self.has_work).await;
-        ended.expect("a timer that exists can be set");
     }
 
     /// Passes the vault's pressure to the queue, and refuses the calls that have waited too long.
@@ -127,7 +106,6 @@ impl Admission {
                 self.has_work.notify_one();
             }
             queue.pressure = vault.admission.pressure();
-            (self.slots).tell(|it| it.departures = vault.admission.departures(self.epoch));
             let wait = queue.wait(now).as_secs_f64();
             self.metrics.queue_seconds.observe(wait);
             self.refuse_overdue(&mut queue);

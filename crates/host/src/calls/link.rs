@@ -8,13 +8,13 @@ use hushvault_link::tags::Tags;
 use hushvault_link::{self as link, Blame, Report, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::{Hint, Reply};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::gateways::Gateway;
-use super::slots::Turn;
-use super::socket::{self, Reader};
 use super::{Calls, handshake};
 use crate::connection_limit::Place;
 use crate::kernel::calls::{Caller, Ending};
@@ -45,14 +45,14 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
     let gateways = &calls.admission.gateways;
     let (gateway, tags) = handshake::identify(&mut tcp, &place, calls.seat, gateways).await?;
     let link = Link::new(calls, gateway);
-    let tcp = tcp.into_std().ok()?;
+    let (reader, writer) = tcp.split();
     let links = &link.calls.metrics.gateway_links;
     links.inc();
     let ended = tokio::select! {
         biased;
         () = link.gateway.hold_link() => None,
-        ended = link.write(&tcp) => ended,
-        ended = link.read(Reader::new(&tcp), tags) => ended,
+        ended = link.write(writer) => ended,
+        ended = link.read(reader, tags) => ended,
     };
     links.dec();
     ended
@@ -70,9 +70,9 @@ impl Link {
         })
     }
 
-    async fn read(self: &Arc<Self>, mut reader: Reader<'_>, mut tags: Tags) -> Option<()> {
+    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>, mut tags: Tags) -> Option<()> {
         let (mut wire, mut buffer) = (Vec::with_capacity(READ_BYTES), Vec::new());
-        let (mut left_over, mut calls, mut has_rested) = (false, 0, false);
+        let mut left_over = false;
         loop {
             let more = async {
                 self.gateway.pay().await;
@@ -80,35 +80,29 @@ impl Link {
                     self.written.notified().await;
                 }
                 if left_over {
-                    return Ok(None);
+                    return Some(0);
                 }
-                // Other links' calls wait for as long as it has its turn, so it waits for nothing else meanwhile.
-                let Some(mut turn) = self.calls.admission.slots.rest(calls, has_rested) else {
-                    return reader.read(&mut wire).await.map(|()| None::<Turn>);
-                };
-                reader.stop_listening();
-                turn.comes().await;
-                reader.read_now(&mut wire).map(|()| Some(turn))
+                reader
+                    .read_buf(&mut wire)
+                    .await
+                    .ok()
+                    .filter(|read| *read > 0)
             };
-            let silence = Duration::from_secs(SILENCE_S);
-            let turn = timeout(silence, more).await.ok()?.ok()?;
-            has_rested = turn.is_some();
-            let is_drained = wire.len() < wire.capacity();
+            timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
             tags.check(&mut wire, &mut buffer).ok()?;
             let mut unread = &buffer[..];
-            let (queued, idle) = self.take_frames(&mut unread).ok()?;
-            calls = if is_drained { queued } else { 0 };
+            let idle = self.take_frames(&mut unread).ok()?;
             self.gateway.charge(IDLE_FRAME * idle);
             left_over = idle == IDLE_AT_ONCE;
             buffer.drain(..buffer.len() - unread.len());
         }
     }
 
-    /// Gives the number of calls for the queue. Then that of pings, and of frames with no envelope.
-    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<(usize, u32), link::BadFrame> {
+    /// Gives the number of pings, and of frames with no envelope.
+    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<u32, link::BadFrame> {
         let room = *self.gateway.room.borrow();
         (self.calls.admission.uses).prefetch_arrivals(leading_calls(unread));
-        let (mut calls, mut idle) = (0, 0);
+        let mut idle = 0;
         while idle < IDLE_AT_ONCE
             && let Some(frame) = link::read(unread)?
         {
@@ -126,7 +120,6 @@ impl Link {
                     report,
                 } => match self.welcome(room, call, report) {
                     Ok(priority) => {
-                        calls += 1;
                         let delivery = Delivery::new(self, number, call, priority);
                         self.calls.admission.enter(delivery, None);
                     }
@@ -137,7 +130,7 @@ impl Link {
                 },
             }
         }
-        Ok((calls, idle))
+        Ok(idle)
     }
 
     /// Every call passes here before it costs any cryptography.
@@ -154,7 +147,7 @@ impl Link {
         Ok(admission.uses.arrive(admission.now(), &envelope, report))
     }
 
-    async fn write(&self, tcp: &std::net::TcpStream) -> Option<()> {
+    async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
         let mut room = self.gateway.room.subscribe();
         room.mark_changed();
         let mut frames = Vec::new();
@@ -166,7 +159,7 @@ impl Link {
                 () = self.posted.notified() => {}
             }
             std::mem::swap(&mut frames, &mut lock(&self.unsent));
-            socket::write_all(tcp, &frames).await.ok()?;
+            writer.write_all(&frames).await.ok()?;
             frames.clear();
             frames.shrink_to(MAX_UNSENT_BYTES);
             self.written.notify_one();

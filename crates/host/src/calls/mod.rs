@@ -8,8 +8,6 @@ mod pages;
 #[cfg(test)]
 mod port_tests;
 mod round;
-mod slots;
-mod socket;
 
 use std::io;
 use std::path::PathBuf;
@@ -28,7 +26,6 @@ use self::admission::Admission;
 pub use self::gateways::Gateways;
 use self::link::Delivery;
 use self::pages::Pages;
-use crate::alarm::Alarm;
 use crate::connection_limit::ConnectionLimit;
 use crate::handle::VaultHandle;
 use crate::kernel::calls::{Call, Ending};
@@ -79,13 +76,12 @@ impl Calls {
             .on_thread_start(process::lower_thread_priority)
             .enable_all()
             .build()?;
-        let (listener, alarm) = {
+        let listener = {
             let _inside = runtime.enter();
-            (port.listen()?, Alarm::new()?)
+            port.listen()?
         };
         let calls = Arc::new(self);
-        let [slots, queue, load, serving] = [(); 4].map(|()| calls.clone());
-        runtime.spawn(async move { slots.admission.keep_slots(alarm).await });
+        let [queue, load, serving] = [(); 3].map(|()| calls.clone());
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
         runtime.spawn(async move { load.admission.watch_load(workers, &load.vault).await });
         for _ in 0..workers {

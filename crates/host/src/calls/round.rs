@@ -1,6 +1,5 @@
-//! A worker serves calls in rounds. It takes each call as far as it goes without waiting, and then crosses to the
-//! vault's thread once. Just before the box's batch leaves, the finishes cross first. Between two rounds, the links are
-//! read and written.
+//! A worker serves calls in rounds. It takes what is ready, and never waits for more. It takes each call as far as
+//! it goes without waiting, and then crosses to the vault's thread once. Between two rounds, the links are read and written.
 
 use std::collections::HashMap;
 use std::iter::zip;
@@ -66,16 +65,8 @@ pub async fn work(calls: Arc<Calls>, workers: usize) {
             batch = calls.admission.next_batch(workers).now_or_never();
         }
         let (began, taken) = (Instant::now(), batch.as_ref().map(Vec::len));
-        let mut batch = batch.unwrap_or_default();
-        if !batch.is_empty() && calls.admission.slots.is_last() {
-            let finishes = Vec::from_iter(batch.extract_if(.., |it| it.0 == Rank::Finishing));
-            if !finishes.is_empty() {
-                worker.advance(&mut worker.begin(finishes).collect()).await;
-                (calls.admission.slots).tell(|it| it.note_finishes(began.elapsed()));
-            }
-        }
         worker.take_back(outcomes.drain(..), &mut steps);
-        if !batch.is_empty() {
+        if let Some(batch) = batch {
             steps.extend(worker.begin(batch));
         }
         worker.advance(&mut steps).await;
@@ -87,7 +78,7 @@ pub async fn work(calls: Arc<Calls>, workers: usize) {
 }
 
 impl Worker {
-    fn begin(&self, batch: Vec<(Rank, Waiting)>) -> impl Iterator<Item = (Delivery, Step)> + use<> {
+    fn begin(&self, batch: Vec<(Rank, Waiting)>) -> impl Iterator<Item = (Delivery, Step)> {
         let calls = &self.calls;
         let room = batch.len();
         let (mut sealed, mut bytes) = (Vec::with_capacity(room), Vec::with_capacity(room));

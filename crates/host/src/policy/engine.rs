@@ -3,7 +3,7 @@
 use std::borrow::BorrowMut;
 use std::time::Duration;
 
-use super::admission::{Departures, Pressure};
+use super::admission::Pressure;
 use super::attention::Attention;
 use super::context::Duty;
 use super::messages::Message;
@@ -149,16 +149,6 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             serving: state.takes_requests() && policy.hindrance(at).is_none(),
             hears_a_majority: state.hears_a_majority(),
             backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
-        }
-    }
-
-    /// For admission, by a clock that says `now`.
-    pub fn departures(&self, now: Duration) -> Departures {
-        let at = self.vault.situation();
-        let next = self.vault.host().next_beat(at, at.tuning.batch_lead());
-        Departures {
-            at: (now + next + at.tuning.batch).saturating_sub(self.vault.now()),
-            every: at.tuning.batch,
         }
     }
 

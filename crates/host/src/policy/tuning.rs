@@ -242,12 +242,6 @@ pub const CALLS_IN_A_LONG_BATCH: usize = 128;
 pub const CALLS_IN_A_SHORT_BATCH: usize = 8;
 /// A round that takes longer makes the next batches shorter. Four must fit into the silence that a gateway bears.
 pub const LONGEST_ROUND: Duration = Duration::from_millis(8);
-/// A call waits at most this long for company, and half of it on average.
-pub const LONGEST_SLOT: Duration = Duration::from_millis(2);
-/// For a timer to wake the calls' thread, and that to wake the vault's.
-pub const HANDING_OVER: Duration = Duration::from_micros(300);
-/// For so long after a full batch, no link rests and no round is split.
-pub const FULL_FOR: Duration = Duration::from_millis(100);
 /// Past this many calls in the queue, the gateway that has the most there loses one at once. It bounds their memory.
 pub const MAX_WAITING: usize = 4096;
 /// Each takes 8 bytes. The boxes of a site share a flood's passes among them.

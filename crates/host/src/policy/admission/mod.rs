@@ -10,13 +10,11 @@
 
 mod batches;
 mod counts;
-mod gathering;
 mod shares;
 mod uses;
 
 pub use batches::Batches;
 pub use counts::COUNTS_BYTES;
-pub use gathering::{Departures, Gathering};
 pub use hushvault_link::queue::Rank;
 pub use shares::{GatewayNumber, Pressure, Shares};
 pub use uses::{Priority, Uses};

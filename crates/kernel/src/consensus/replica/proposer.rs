@@ -230,7 +230,8 @@ impl Proposer {
             self.close(cx);
         }
         if self.closes <= cx.now {
-            self.closes = cx.host.next_beat(cx, cx.tuning.batch_lead());
+            // Just in time for the next entry of a leader in this site.
+            self.closes = cx.host.next_beat(cx, cx.tuning.batch / 10);
         }
         due
     }
