@@ -15,8 +15,10 @@ use std::sync::Arc;
 use hushvault_protocol::exchange::Proof;
 
 use super::Ledger;
+use super::head::Head;
 use super::rule::{NoPardon, Pardon};
 use super::rulings::{NoRecord, Ruling};
+use super::stamps::Stamp;
 use super::tallies::WrongTry;
 use crate::base::LOGS;
 use crate::fixtures::context;
@@ -184,5 +186,13 @@ impl Ledgers {
 
     fn standing(&self) -> Result<u8, NoRecord> {
         self.home().standing(self.account)
+    }
+}
+
+impl Head {
+    pub(crate) fn just_enrolled(account: AccountHash, now: Stamp) -> Self {
+        let mut head = Self::vacant(account, now);
+        head.record = Some(1);
+        head
     }
 }

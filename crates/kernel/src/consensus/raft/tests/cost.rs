@@ -1,4 +1,4 @@
-//! A benchmark, not a test: what one try at peak's mixture costs every box's vault thread.
+//! A benchmark, not a test: what each kind of call costs every box's vault thread, with the partitions of a large fleet.
 //!
 //! `cargo test --release -p hushvault-kernel --lib cost -- --ignored --nocapture`
 
@@ -19,10 +19,10 @@ use crate::ledger::record::{NO_VERSION, Record};
 use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::tallies::WrongTry;
 
-const ROUNDS: u64 = 5;
+const ROUNDS: u64 = 9;
 /// Nothing is merged here. So each round has a new log, and ends before a box could have shed any row.
 const ENTRIES: u64 = 1020;
-const TRIES: u64 = 500;
+const CALLS: u64 = 200;
 const ALONE: Shape = Shape {
     boxes: 1,
     site_boxes: 1,
@@ -35,6 +35,13 @@ const ALONE: Shape = Shape {
     entry_bytes: 0,
 };
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Right,
+    Wrong,
+    Enrollment,
+}
+
 fn random<const N: usize>(number: u64) -> [u8; N] {
     let mut bytes = [0; N];
     blake3::Hasher::new()
@@ -45,7 +52,7 @@ fn random<const N: usize>(number: u64) -> [u8; N] {
 }
 
 /// It follows the entry `index`.
-fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
+fn entry(cx: &Context, kind: Kind, first: u64, index: u64) -> Vec<u8> {
     let mut commands = Vec::new();
     let (mut heads, now) = (CarriedHeads::default(), Stamp { era: 0, index });
     if index.is_multiple_of(20) {
@@ -55,28 +62,26 @@ fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
             keep: Vec::new(),
         })));
     }
-    for number in first..first + TRIES {
+    for number in first..first + CALLS {
         let account = (0..)
             .map(|salt: u64| AccountHash(random(number | salt << 40)))
             .find(|one| one.home() == 0);
-        let (account, id, wrong) = (account.unwrap(), TryId(random(number)), number % 15 < 2);
+        let (account, id, wrong) = (account.unwrap(), TryId(random(number)), kind == Kind::Wrong);
         let proofs = [false, wrong].map(|differs| Proof::new([differs.into(); _]));
-        commands.push(Command::Attempt(Attempt::new(
-            &cx.keys,
-            (account, 1, id),
-            &proofs[0],
-            &proofs[1],
-        )));
+        let attempt = Attempt::new(&cx.keys, (account, 1, id), &proofs[0], &proofs[1]);
+        commands.extend((kind != Kind::Enrollment).then_some(Command::Attempt(attempt)));
         commands.extend(wrong.then_some(Command::Tally(Tally {
             account,
             wrong: WrongTry { id, lane: 0 },
             held: cx.seen[0],
             order: [4, 3, 2, 1, 0],
         })));
-        if number % 15 <= 2 {
-            heads.push(&Head::vacant(account, now));
+        match kind {
+            Kind::Right => {}
+            Kind::Wrong => heads.push(&Head::just_enrolled(account, now)),
+            Kind::Enrollment => heads.push(&Head::vacant(account, now)),
         }
-        if number % 15 == 2 {
+        if kind == Kind::Enrollment {
             let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();
             new.cost = Stretching::CHEAP;
             let record = Record {
@@ -109,17 +114,21 @@ fn cost_of_applying_a_try() {
     for round in 0..ROUNDS {
         let mut fleet = Fleet::new(ALONE);
         let Member { cx, log, .. } = &mut fleet.members[0];
+        let kind = [Kind::Right, Kind::Wrong, Kind::Enrollment][round as usize % 3];
+        log.ledger.progress.schedule.bits = 10;
+        log.ledger.store.split_to(10);
         let mut applying = Duration::ZERO;
         let entries: Vec<_> = (0..ENTRIES)
             .map(|at| {
                 entry(
                     cx,
-                    (round * ENTRIES + at) * TRIES,
+                    kind,
+                    (round * ENTRIES + at) * CALLS,
                     log.ledger.through() + at,
                 )
             })
             .collect();
-        let bytes = entries[0].len() as u64 / TRIES;
+        let bytes = entries[0].len() as u64 / CALLS;
         for entry in entries {
             let started = Instant::now();
             log.consensus.node.raw.propose(Vec::new(), entry).unwrap();
@@ -130,11 +139,9 @@ fn cost_of_applying_a_try() {
             applying += started.elapsed();
             cx.host.take_effects();
         }
-        let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
-        println!(
-            "round {round}: {bytes} bytes, {} ns to apply",
-            each(applying)
-        );
-        assert_eq!(log.ledger.standing.totals.enrollments, ENTRIES * TRIES / 15);
+        let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * CALLS);
+        println!("{kind:?}: {bytes} bytes, {} ns to apply", each(applying));
+        let enrolled = ENTRIES * CALLS * u64::from(kind == Kind::Enrollment);
+        assert_eq!(log.ledger.standing.totals.enrollments, enrolled);
     }
 }
