@@ -110,7 +110,7 @@ def a_driver_gets_no_secret_and_new_firmware_costs_no_chip(machine: Machine) -> 
 def a_box_gets_another_disk(machine: Machine) -> None:
     machine.press_power_button()
     run("debugfs", "-R", f"rdump chip {machine.files}", f"{machine.disk}?offset={DATA_AT}")
-    shutil.copy("config.toml", machine.files)
+    (machine.files / "config.toml").write_text(config())
     machine.disk.unlink()
     machine.install(IMAGE)
     machine.power_on()
