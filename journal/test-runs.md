@@ -286,7 +286,7 @@ These changed the course of every seed. The models passed, and three of the simu
 |---|---|---|
 | long cuts beside endless elections, an expected failure that passed | [It had failed by 1%,](bugs/long-cuts-wear-a-tpm.md) and now came to 462,692 writes. The bug remains: elections 10 ms apart take 630,901 | The test runs both paces, and demands the same limit of each |
 | resizings from three boxes, seed 38 | [The host:](bugs/borrowers-swamp-a-lender.md) borrowers asked a slow lender again, and so made it slower | They wait longer for one that has answered late |
-| TPMs with amendments, seed 79 | A wrong try counted, though its only copy was answered `allowance_spent`. It was in one log twice, on either side of an election, and the allowance was refilled at that moment. The second entry was the one that was compared | The check demanded more than the protocol, by which `allowance_spent` clears no doubt. It now lets such a try count once, if a lane found it wrong in an entry that repeated one of an earlier term. The seed passes with that, and fails without it |
+| TPMs with amendments, seed 79 | A wrong try counted, though its only copy was answered `allowance_spent`. It was in one log twice, on either side of an election, and the allowance was refilled at that moment. The second entry was the one that was compared | The check demanded more than the protocol, by which `allowance_spent` clears no doubt. It now lets such a try count once, if a lane found it wrong in an entry that repeated one of an earlier term. The seed passes with that, and fails without it. After a review, the very proof that heard the refusal must be the one that was resent, and an account that has heard `barred` has no such excuse |
 | rivals on slow disks, seed 81 | [The kernel:](bugs/a-reset-among-rivals-timed-out.md) a losing reset stopped waiting for the winner's word, though writes were resting | It waits while they rest. All 200 seeds pass |
 | the largest takeover, seed 2, in the next run | The set-up wants the leader to hear of nine commits at once, as after a real upgrade. Here it read the acknowledgements of the first entry alone, and took over 4,000 rows | The paused leader now reads its latest frames first. The demand is unchanged |
 

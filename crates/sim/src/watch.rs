@@ -36,8 +36,10 @@ pub struct Watch {
     wrong: BTreeMap<usize, BTreeSet<Share>>,
     /// For each account and try, how many copies have reached a box and not got a sealed refusal.
     unrefused: BTreeMap<(usize, Share), usize>,
-    /// The tries that have heard `allowance_spent`.
-    unaffordable: BTreeSet<(usize, Share)>,
+    /// For each account and try, the envelopes whose proofs have heard `allowance_spent`.
+    unaffordable: BTreeMap<(usize, Share), BTreeSet<usize>>,
+    /// The accounts that have heard `barred`, which does promise that no copy counts.
+    barred: BTreeSet<usize>,
     /// The accounts that some box has shown to exist.
     existing: BTreeSet<usize>,
     /// The accounts that someone has set out to erase.
@@ -132,7 +134,8 @@ impl Watch {
             majority: plan.least_majority(),
             wrong: BTreeMap::new(),
             unrefused: BTreeMap::new(),
-            unaffordable: BTreeSet::new(),
+            unaffordable: BTreeMap::new(),
+            barred: BTreeSet::new(),
             existing: BTreeSet::new(),
             erasable: BTreeSet::new(),
             refused: BTreeSet::new(),
@@ -376,7 +379,10 @@ impl World {
                 .entry((account, guess.share))
                 .and_modify(|copies| *copies -= 1);
             if matches!(answer, Answer::AllowanceSpent) {
-                self.watch.unaffordable.insert((account, guess.share));
+                let refused = self.watch.unaffordable.entry((account, guess.share));
+                refused.or_default().insert(envelope);
+            } else if matches!(answer, Answer::Barred) {
+                self.watch.barred.insert(account);
             }
         }
         let changes = account >= FIRST_ACCOUNT;
@@ -397,8 +403,11 @@ impl World {
                 .is_some_and(|copies| *copies > 0);
             // The box answers by the first of the two entries, and a refill may come before the second.
             let found_room = || {
-                self.watch.unaffordable.contains(&(account, share))
-                    && self.wiretap.wrong_when_resent.contains(&(account, share))
+                let refused = self.watch.unaffordable.get(&(account, share));
+                let refused = refused.into_iter().flatten();
+                let mut guesses = refused.flat_map(|it| &self.clients.envelopes[*it].guess);
+                !self.watch.barred.contains(&account)
+                    && guesses.any(|it| self.wiretap.was_wrong_when_resent(&it.proof))
             };
             (unrefused || found_room())
                 && !self.apps.is_dead(share, version)

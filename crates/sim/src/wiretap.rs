@@ -51,8 +51,6 @@ pub struct Wiretap {
     /// The accounts for which some leader has appended a fence that closes them.
     pub closed: BTreeSet<[u8; 12]>,
     pub changes: BTreeSet<TryId>,
-    /// The tries that a lane found wrong in an entry which repeated one of an earlier term.
-    pub wrong_when_resent: BTreeSet<(usize, Share)>,
 }
 
 struct Followed {
@@ -65,6 +63,8 @@ struct Followed {
     carriers: Vec<(usize, Position)>,
     /// How many of those entries there were when the account was first called locked.
     carriers_before_the_lock: Option<usize>,
+    /// A lane has found it wrong in an entry which repeated one of an earlier term.
+    was_wrong_when_resent: bool,
 }
 
 impl Wiretap {
@@ -86,7 +86,6 @@ impl Wiretap {
             typos,
             locked,
             closed: BTreeSet::new(),
-            wrong_when_resent: BTreeSet::new(),
             changes,
         }
     }
@@ -108,6 +107,7 @@ impl Wiretap {
                 version,
                 carriers: Vec::new(),
                 carriers_before_the_lock,
+                was_wrong_when_resent: false,
             });
     }
 
@@ -123,9 +123,12 @@ impl Wiretap {
         };
         let is_repeat = |later: Position| here().any(|it| it.index < index && it.term < later.term);
         if here().filter(|it| it.index == index).any(is_repeat) {
-            let tried = (proof.account, proof.share);
-            self.wrong_when_resent.insert(tried);
+            proof.was_wrong_when_resent = true;
         }
+    }
+
+    pub fn was_wrong_when_resent(&self, proof: &Proof) -> bool {
+        self.proofs[&proof.expose()[..LOGGED]].was_wrong_when_resent
     }
 
     pub fn is_locked(&self, account: usize) -> bool {
