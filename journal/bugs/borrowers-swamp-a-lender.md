@@ -24,6 +24,14 @@ A simulated box has one queue for all its disk jobs. A real one lends on threads
 
 **Cost.** A lender that was once late and then halts holds up a log's fetch for 9 s, where it was 0.8.
 
-**Open, by an independent reading.** Any reply renews a lender's time, even one that nobody asked for. So a hostile host that sends junk every 8 s is never given up, and sound lenders go unasked. It could already do that with `Busy`. A cap on each request's whole wait would end it. There is no test.
-
 **Test.** `six_new_boxes_get_their_seats_though_their_lenders_answer_late`
+
+## A hostile lender
+
+**How it showed.** An independent review saw that any reply renewed a lender's time, even one that nobody had asked for. A host that sent junk, or said `Busy` for ever, was never given up, and sound lenders went unasked.
+
+**Fix.** A transfer ends once its lender has sent no page that was asked for in 49 s, which is the longest that a slow link is waited for. That lender is then asked last for 16 minutes. To put it last only once, as a silent one is, would not do: neighbours get another chance at each listing, and it would hold up every file in turn.
+
+**What is left.** A lender that answers each request just in time cannot be told from a slow link, and slows a rebuild as much.
+
+**Test.** `a_lender_that_only_sends_junk_or_says_that_it_is_busy_is_given_up_and_then_asked_last`

@@ -138,6 +138,10 @@ pub const BUSY_STORE_JOBS: usize = 320;
 pub const REPLY_TICKS: u32 = 40;
 /// A lender that has answered too late has this much longer, until it fails to answer at all.
 pub const QUEUED_REPLY_TICKS: u32 = 400;
+/// Whatever a lender says, it is given up once it has sent no page that was asked for in this long.
+pub const LOAN_TICKS: u32 = LATE_REPLY_TICKS + QUEUED_REPLY_TICKS + REPLY_TICKS;
+/// It is then asked last for this long, so it can waste a twentieth of a rebuild's time.
+pub const SHUN_TICKS: u32 = 20 * LOAN_TICKS;
 /// A reply that may be queued on a slow link is awaited a tick for so many bytes. With all five logs' batches on one
 /// link, that is enough down to about 3 Mbit/s. A small reply costs little to ask for again.
 pub const LATE_BYTES_PER_TICK: usize = 400;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::kernel::{Seat, Situation};
 use crate::policy::context::Context;
-use crate::policy::tuning::{FAR_LENDERS, IMPORT_STAGGER_TICKS, IMPORT_TICKS};
+use crate::policy::tuning::{FAR_LENDERS, IMPORT_STAGGER_TICKS, IMPORT_TICKS, SHUN_TICKS};
 
 pub(super) struct Source {
     pub log: usize,
@@ -16,6 +16,8 @@ pub(super) struct Source {
     peers: Vec<Seat>,
     /// The neighbours that import this log in preference to this box.
     importers: Vec<Seat>,
+    /// Those that have kept this box waiting without falling silent, and when.
+    shunned: BTreeMap<Seat, Duration>,
 }
 
 impl Source {
@@ -39,6 +41,7 @@ impl Source {
             log,
             peers,
             importers,
+            shunned: BTreeMap::new(),
         }
     }
 
@@ -55,7 +58,7 @@ impl Source {
         let links = &cx.shared.links;
         let is_slow =
             |seat: &Seat| trips.get(seat).copied() > usual || links.is_sluggish(cx, *seat);
-        linked.sort_by_key(|seat| (!links.answers(*seat), is_slow(seat)));
+        linked.sort_by_key(|seat| (!links.answers(*seat), self.shuns(seat), is_slow(seat)));
         linked
     }
 
@@ -73,14 +76,24 @@ impl Source {
         self.peers.sort_by_key(|it| *it == seat);
     }
 
+    pub fn shun(&mut self, cx: &Situation, seat: Seat) {
+        self.shunned.insert(seat, cx.now);
+    }
+
+    fn shuns(&self, seat: &Seat) -> bool {
+        self.shunned.contains_key(seat)
+    }
+
     /// Neighbours that fell silent have another chance.
     pub fn look_nearer(&mut self, cx: &Situation) {
+        self.shunned.retain(|_, at| cx.within(SHUN_TICKS, *at));
         self.peers.sort_by_key(|it| !cx.is_in_this_site(*it));
     }
 
     /// The next that is as near, which may be the same.
     pub fn after_busy(&self, cx: &Context, busy: Seat) -> Seat {
-        let is_as_near = |it: &Seat| cx.is_in_this_site(*it) == cx.is_in_this_site(busy);
+        let is_as_near =
+            |it: &Seat| cx.is_in_this_site(*it) == cx.is_in_this_site(busy) && !self.shuns(it);
         let rivals = || self.linked(cx).into_iter().filter(is_as_near);
         let mut later = rivals()
             .skip_while(|it| *it != busy)
@@ -97,8 +110,9 @@ impl Source {
         bytes: u64,
         since: Duration,
     ) -> bool {
-        let can_import =
-            |it: &&Seat| cx.linked.contains(it) && !cx.shared.links.is_sluggish(cx, **it);
+        let can_import = |it: &&Seat| {
+            cx.linked.contains(it) && !self.shuns(it) && !cx.shared.links.is_sluggish(cx, **it)
+        };
         // One that has let a request go unanswered has been put behind the far ones, and is not asked in time again.
         let prompt = self.peers.iter().take_while(|it| cx.is_in_this_site(**it));
         let ahead = prompt.filter(|it| self.importers.contains(it) && can_import(it));

@@ -15,7 +15,8 @@ use crate::kernel::{Seat, Survey};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages};
 use crate::policy::tuning::{
-    CHUNKS_PER_LINK, QUEUED_REPLY_TICKS, REPLY_TICKS, REQUESTS_PER_LOG, REQUESTS_PER_PEER,
+    CHUNKS_PER_LINK, LOAN_TICKS, QUEUED_REPLY_TICKS, REPLY_TICKS, REQUESTS_PER_LOG,
+    REQUESTS_PER_PEER,
 };
 
 #[derive(Default)]
@@ -50,6 +51,8 @@ struct Transfer {
     asked: Vec<Request>,
     /// It asks for nothing before this.
     due: Duration,
+    /// Since when it has asked, and its peer has sent no page for any transfer.
+    in_vain_since: Option<Duration>,
 }
 
 struct Request {
@@ -81,6 +84,7 @@ impl Transfers {
                 wanted: VecDeque::new(),
                 asked: Vec::new(),
                 due: cx.now,
+                in_vain_since: None,
             });
         }
     }
@@ -135,11 +139,17 @@ impl Transfers {
             let is_lost = |it: &&Request| {
                 cx.now >= it.late_at && !it.awaited.may_be_on_its_way(cx) && !may_be_queued(it)
             };
-            let Some(lost) = transfer.asked.iter().find(is_lost) else {
-                return true;
+            let is_held_up = (transfer.in_vain_since).is_some_and(|it| !cx.within(LOAN_TICKS, it));
+            let lost = match transfer.asked.iter().find(is_lost) {
+                Some(request) => request.peer,
+                None if is_held_up && let Some(peer) = transfer.awaits() => {
+                    source.shun(cx, peer);
+                    peer
+                }
+                None => return true,
             };
-            source.put_last(lost.peer);
-            self.tardy.remove(&lost.peer);
+            source.put_last(lost);
+            self.tardy.remove(&lost);
             self.ended.push(Ended {
                 name: transfer.name,
                 survey: None,
@@ -211,6 +221,11 @@ impl Transfers {
             self.unfinished.push(name);
         }
         self.throttle.fetched(cx, len);
+        for transfer in &mut self.all {
+            if transfer.name == name || len > 0 && transfer.awaits() == Some(from) {
+                transfer.in_vain_since = (!transfer.asked.is_empty()).then_some(cx.now);
+            }
+        }
     }
 
     /// Boxes mostly write the same files, so another that is as near can go on.
@@ -228,11 +243,17 @@ impl Transfers {
 }
 
 impl Transfer {
+    /// The peer of its oldest request, or else the one that it asks next.
+    fn awaits(&self) -> Option<Seat> {
+        self.asked.first().map(|it| it.peer).or(self.peer)
+    }
+
     fn ask(&mut self, cx: &mut Context, peer: Seat, pages: Range<u64>) {
         let (log, file) = (self.name.log.into(), self.name.to_string());
         let (first, count) = (pages.start, pages.end - pages.start);
         cx.say(peer, log, LogMessage::Get(Pages { file, first, count }));
         cx.shared.lenders[log].push(peer);
+        self.in_vain_since.get_or_insert(cx.now);
         self.asked.push(Request {
             peer,
             late_at: cx.now + cx.ticks(REPLY_TICKS),
@@ -305,6 +326,34 @@ mod tests {
         assert_eq!(transfers.ended.len(), 1);
         let (transfers, ..) = fetch_from_a_lender_that_takes(REPLY_TICKS + QUEUED_REPLY_TICKS + 1);
         assert_eq!(transfers.ended.len(), 10);
+    }
+
+    /// See `journal/bugs/borrowers-swamp-a-lender.md`.
+    #[test]
+    fn a_lender_that_only_sends_junk_or_says_that_it_is_busy_is_given_up_and_then_asked_last() {
+        for is_busy in [false, true] {
+            let (mut at, mut shared) = (one_of_45(18), Shared::default());
+            let (mut source, mut transfers) = (Source::new(&at, 0), Transfers::default());
+            let (file, lender) = ("block-0-1-1-1-2-0-16384", source.linked(&shared.at(&at))[0]);
+            transfers.start(&shared.at(&at), Name::parse(file).unwrap(), Some(lender));
+            transfers.all[0].wanted.push_back(0..1);
+            transfers.all[0].may_be_common = false;
+            for _ in 0..LOAN_TICKS + 2 {
+                assert!(transfers.ended.is_empty() || at.now > at.ticks(LOAN_TICKS));
+                at.now += at.tuning.tick;
+                let cx = &mut shared.at(&at);
+                transfers.poll(cx, &mut source);
+                let (file, first, count) = (file.into(), u64::from(!is_busy), 1);
+                let pages = Pages { file, first, count };
+                match is_busy {
+                    true => transfers.busy(cx, &mut source, lender, &pages),
+                    false => transfers.got(cx, lender, &pages, vec![0; PAGE].into()),
+                }
+            }
+            assert_eq!(transfers.ended.len(), 1);
+            source.look_nearer(&at);
+            assert_eq!(source.linked(&shared.at(&at)).last(), Some(&lender));
+        }
     }
 
     #[test]
