@@ -25,7 +25,7 @@ While the box serves, the thread rests as long as it works, by the clock on the 
 
 The slow pass reads sound segments on that thread too. We had blamed the check for a box that took 33 s to come back from a pause on slowed disks. But it had loaded no ledger and was whole all along: its slow pass had come due as it woke, and its fetches waited behind that on all five threads.
 
-**Tidying is by file.** A file goes once this incarnation has read or written those that replace it. The newest cut is read first, since those segments are the ones whose predecessors may still be there.
+**Tidying is by file.** A file goes once this incarnation has read or written those that replace it. Segments whose predecessors are still there are read first, and then the newest cuts.
 
 **One bad page** has its segment surveyed and mended at once. The log's other segments go back to the check, and the box is no copy until that is over. Its blocks are still reread at once.
 
@@ -84,7 +84,7 @@ It read the change, and ran five real boxes whose checks were slowed to minutes 
 
 By reading alone:
 
-- A segment that was replaced just before a restart is not purged, and stays until its successors are read. That is at worst a minute and one reading of the disk without rests, which passes ten minutes at about a billion accounts.
+- A segment that was replaced just before a restart is not purged, and stays until its successors are read. That is at worst a minute and one reading of the disk without rests, which passes ten minutes at about a billion accounts. [Those are now read first.](bugs/replaced-file-waits-for-the-check.md)
 - If a gap is filled while another file for it is still being fetched, the mark of doubt goes. A kill just then leaves a hollow segment with no mark. The box then votes as one with a rotten page does, and is no copy.
 
 It did not try TPMs, hostile hosts, more than five boxes with slow checks, or a full disk.

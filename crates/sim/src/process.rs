@@ -40,7 +40,7 @@ pub struct Process {
     journal_job: Option<JournalJob>,
     pub store_jobs: VecDeque<Job>,
     /// They run beside those.
-    checks: VecDeque<Job>,
+    pub checks: VecDeque<Job>,
     /// The delivery behind each open request, and when it was asked.
     requests: BTreeMap<RequestId, (usize, Requesting, Duration)>,
     last_request_id: RequestId,

@@ -59,7 +59,7 @@ use self::relay::Relay;
 use self::routes::{Relayed, Routes};
 use self::tuning::CALLS_TICKS;
 use self::upkeep::Upkeep;
-pub use self::upkeep::store::Job;
+pub use self::upkeep::store::{Job, Task};
 pub use self::words::Notice;
 use crate::kernel::formats::AFTER_0_3_0;
 use crate::kernel::host::{self, Candidacy, Host, Lead, Pace, Repairs};

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Task;
+use super::{Task, Tidy};
 use crate::kernel::segments::{Name, PAGE, Partition};
 use crate::kernel::{Check, Files, Situation};
 use crate::policy::context::{Context, Duty};
@@ -63,10 +63,10 @@ impl Scrub {
     }
 
     /// The check `is_awaited` if a commit or a removal may be waiting for it.
-    pub fn poll(&mut self, cx: &mut Context, files: &Files, is_awaited: bool) {
+    pub fn poll(&mut self, cx: &mut Context, files: &Files, tidy: &Tidy, is_awaited: bool) {
         let log = files.log();
         while !self.is_checking
-            && let Some(check) = self.checks.pop()
+            && let Some(check) = self.next_check(files, tidy)
         {
             // A file that has replaced one of them has just been written.
             if files.stands_on(&check.name()) {
@@ -90,6 +90,19 @@ impl Scrub {
         {
             self.step(cx, files, name);
         }
+    }
+
+    /// No purge reaches a file that has been replaced, and it stays until its successors are read. So those come first.
+    fn next_check(&mut self, files: &Files, tidy: &Tidy) -> Option<Check> {
+        let last = self.checks.len().checked_sub(1)?;
+        let place = |name: Name| self.checks.iter().rposition(|it| it.name() == name);
+        let successors = |old: Name| {
+            let beside = files.segments(old.partition.unwrap_or(Partition::ALL));
+            let unread = beside.into_iter().filter(|it| it.is_merely_unread());
+            (unread.map(|it| it.name())).filter(move |it| it.after < old.cut && old.after < it.cut)
+        };
+        let awaited = tidy.remnants().flat_map(successors).find_map(place);
+        Some(self.checks.remove(awaited.unwrap_or(last)))
     }
 
     fn step(&mut self, cx: &mut Context, files: &Files, name: Name) {

@@ -216,7 +216,7 @@ impl Segment {
     }
 
     /// It is unread, and nothing is known against it.
-    pub(crate) fn is_merely_unread(&self) -> bool {
+    pub fn is_merely_unread(&self) -> bool {
         self.finding() == Finding::Unread && !self.is_damaged() && !self.name.lacks_records
     }
 

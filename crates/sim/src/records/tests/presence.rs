@@ -1,5 +1,6 @@
 //! A box votes before it has read its disk, and nothing is given up for it. See `journal/presence.md`.
 
+use hushvault_box::policy::{Job, Task};
 use hushvault_kernel::{State, mark_of_doubt};
 
 use super::wholeness::{keeping, new_chip, offer, seats, take_segments};
@@ -141,8 +142,6 @@ fn a_bad_page_is_mended_at_once_and_the_other_segments_are_read_at_leisure() {
 #[test]
 #[ignore = "slow"]
 fn damage_is_surveyed_while_a_step_of_the_slow_pass_waits() {
-    use hushvault_box::policy::Job;
-
     in_calm_fleets(1, |world| {
         let account = world.enroll_and_age()?[0];
         let log = world.keys.hash(&account_id(account)).home();
@@ -160,6 +159,46 @@ fn damage_is_surveyed_while_a_step_of_the_slow_pass_waits() {
         world.hand(0, Event::Stalled(Some(Stall::Full)));
         world.run_for(seconds(2))?;
         assert_eq!(surveys(world), 1);
+        Ok(())
+    });
+}
+
+/// No purge reaches such a file. See `journal/bugs/replaced-file-waits-for-the-check.md`.
+#[test]
+#[ignore = "slow"]
+fn a_file_that_was_replaced_before_a_restart_waits_for_its_successor_to_be_read_and_no_other() {
+    in_calm_fleets(1, |world| {
+        let account = world.enroll_and_age()?[0];
+        let log = world.keys.hash(&account_id(account)).home();
+        let segments = |world: &mut World| {
+            let files = world.process(0).engine.vault.with_files(log).2;
+            Vec::from_iter(files.segments(Partition::ALL).iter().map(|it| it.name()))
+        };
+        let replaced = segments(world).into_iter().find(Name::is_old).unwrap();
+        let (file, mut image) = (replaced.to_string(), world.machines[0].hardware.image());
+        image.retain(|name, _| *name == file);
+        world.enroll_and_age()?;
+        // Its successor is then the last by its cut.
+        for _ in 0..2 {
+            world.call_alone(account, Op::Try(Guess::Wrong), Manner::only_at(0))?;
+            world.run_for(seconds(2))?;
+            let mut files = world.process(0).engine.vault.with_files(log).2;
+            let (partition, through) = (Partition::ALL, files.through().index);
+            files.cut_through(hushvault_kernel::Gap { partition, through });
+            world.run_for(seconds(8))?;
+        }
+        world.kill(0);
+        world.edit_disk(0, |it| it.append(&mut image));
+        world.hold_checks([0], seconds(3600));
+        world.start(0)?;
+        world.run_for(seconds(5))?;
+        let all = segments(world);
+        assert!(!all.contains(&replaced) && all.iter().any(|it| it.after >= replaced.cut));
+        let first = world.process(0).checks.iter().find_map(|it| match it {
+            Job::Upkeep(of, Task::Check(check, _)) if *of == log => Some(check.name()),
+            _ => None,
+        });
+        assert!(first.unwrap().after < replaced.cut, "{first:?} of {all:?}");
         Ok(())
     });
 }
