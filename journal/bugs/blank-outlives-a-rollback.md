@@ -14,12 +14,14 @@
 
 Two older tests failed too, because their model makes up records that look blank. To mend the three would take a read of the newer segments for each blank, a check of memory, and a new kind of hole. A false alarm on every box would stop a partition's merges for good, which is worse than the bug. So we undid it.
 
-We dropped three more designs by reasoning:
+We dropped five more designs by reasoning:
 
 | design | why not |
 |---|---|
 | A fold marks a blank that is in force as a missing record | A fold lags behind the log, so at peak most meet a blank whose erasure is only in memory. Boxes would raise false alarms, and write different files. |
 | The purge after a start looks for such blanks, and marks them | It would read every old segment a second time. And a whole segment never gives way to one with marks, so the blanked file would come back. |
 | A blank names the entry of its erasure | One file would then show it. But a ledger forgets old terms, and the hole would stall merges and rotations in the same way. |
+| A box fetches no page from a lender that is ahead of it | A box that catches up by blocks is behind by definition, and an early block may have a blank for a later one's erasure. |
+| After an order, the check looks up every blank's account | That is exact, and rare enough. But the only answers are a hole, with the stall above, or a halt, which closes the vault for good if most boxes have the blank. |
 
 **Test.** `a_box_that_has_a_blank_and_not_its_erasure_does_not_pass_for_whole` is expected to fail.

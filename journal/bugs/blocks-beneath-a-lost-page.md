@@ -18,6 +18,8 @@
 
 **Fix.** A start lists every block that it has not replayed, if its ledger would stand on a segment of that cut. A purge reads each such block once, and only if some record has ended. It takes 1,024 of them, and leaves its records unpurged until all have been read. A block leaves the list only with its file.
 
-**What is left.** A block of another history is not purged, since a wrong blank there could destroy the last copy of a key. Nor does a box that was loaded anew learn of all that was erased while it was away. Beside a lost page, its earlier blocks can keep such a record until [the next rotation](lost-page-keeps-every-key.md), and so can the blocks of an abandoned history for good. Both are by reading.
+**What is left.** A block of another history is not purged, since a wrong blank there could destroy the last copy of a key. Beside a lost page it can stay for good. That is by reading.
+
+Nor does a box that was loaded anew learn of all that was erased while it was away, so its earlier blocks kept such a record until the next rotation. [A rescue](lost-page-keeps-every-key.md) now waits for no rotation: those blocks go once all boxes agree that the page is lost, and the segment that takes their rows is purged like a peer's. While some box is down they cannot agree. The store's tests of a rescue now run with no rotation too. None follows an erased record through it, and a draft in the simulator passed without the fix, so we dropped it.
 
 **Tests.** `so_are_those_that_a_start_has_not_replayed`, which now takes the spare segments first, as a repair does: 14 of its 45 records were in one of those. Also `a_lender_that_restarts_purges_all_that_it_had_kept_in_bounded_steps` and `a_start_lists_no_block_of_another_history_for_its_purges`.

@@ -1,5 +1,7 @@
 //! Blocks stay beneath a lost page, since they may have the last copy of its rows. They would keep their epoch's key for
-//! ever. A *rescue* writes those rows into a sound segment of the present epoch, and so the blocks become needless.
+//! ever, and any record whose erasure this box has missed.
+//!
+//! A *rescue* writes those rows into a sound segment of the present epoch, and so the blocks become needless.
 
 use std::io;
 
@@ -20,7 +22,7 @@ pub(crate) struct Rescue {
 }
 
 impl Rescue {
-    /// `None` if no block of an earlier epoch stays for this gap's sake.
+    /// `None` if no block stays for this gap's sake.
     pub fn plan(ledger: &Ledger, Gap { partition, .. }: Gap) -> Option<Self> {
         let (epoch, from) = (ledger.epoch(), ledger.chain.from());
         let stays = |block: &Name| {
@@ -29,9 +31,7 @@ impl Rescue {
                 partition,
                 ..*block
             };
-            block.epoch < epoch
-                && block.cut.index <= from
-                && !ledger.store.covers(Worth::Sound, &share, u64::MAX)
+            block.cut.index <= from && !ledger.store.covers(Worth::Sound, &share, u64::MAX)
         };
         let blocks = Vec::from_iter(ledger.chain.loose.keys().copied().filter(stays));
         (!blocks.is_empty()).then_some(Self {

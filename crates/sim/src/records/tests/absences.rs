@@ -149,6 +149,8 @@ fn rescue_unevenly(seed: u64, is_old: bool) -> Checked {
     let all = files(&world);
     let segments = (all.iter()).filter(|it| it.partition.is_some() && it.is_old() == is_old);
     let lost = *segments.max_by_key(|it| beneath(&all, it).len()).unwrap();
+    // Or the boxes would agree on the hole, and rescue the blocks while all still have them.
+    world.hold_checks(0..3, seconds(3600));
     for index in 0..3 {
         world.process(index).holes.are_excused = true;
         world.edit_disk(index, |image| {
@@ -169,6 +171,7 @@ fn rescue_unevenly(seed: u64, is_old: bool) -> Checked {
         world.edit_disk(index, |image| image.retain(|it, _| !gone.contains(it)));
     }
 
+    world.release_checks();
     assert!(world.run_until(seconds(120), are_whole)? && rotate(&mut world)?);
     let is_rescued = |it: &&Name| {
         (it.log, it.partition) == (lost.log, lost.partition)

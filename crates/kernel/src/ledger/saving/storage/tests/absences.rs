@@ -68,7 +68,7 @@ fn a_start_lists_no_block_of_another_history_for_its_purges() {
 /// See `journal/bugs/lost-page-keeps-every-key.md`.
 #[test]
 fn a_rescue_keeps_every_row_that_blocks_had_and_claims_no_entry_of_one_that_does_not_open() {
-    for spoils_a_block in [false, true] {
+    for (spoils_a_block, rotates) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut copy = lender(5, 16, 300);
         let all = copy.files().segments(Partition::ALL);
         let lost = all.iter().find(|it| it.name().is_old()).unwrap();
@@ -88,9 +88,10 @@ fn a_rescue_keeps_every_row_that_blocks_had_and_claims_no_entry_of_one_that_does
             .for_each(|it| copy.worker.disk.file(&it.to_string()).fill(1));
 
         let gap = copy.files().gaps()[0];
-        assert!(!refused.is_empty() && Rescue::plan(&copy.ledger, gap).is_none());
-        copy.ledger
-            .switch_to(super::purging::next_epoch(&copy.keys));
+        assert!(!refused.is_empty());
+        if rotates {
+            (copy.ledger).switch_to(super::purging::next_epoch(&copy.keys));
+        }
         while let Some(rescue) = Rescue::plan(&copy.ledger, gap)
             && let Some(segment) = rescue.run(&mut copy.worker.disk, &copy.keys).unwrap()
         {
@@ -165,7 +166,7 @@ impl Copy {
 #[test]
 fn whatever_blocks_are_left_a_rescue_makes_no_read_wrong_and_hides_no_hole() {
     let (mut rescues, mut healed) = (0, 0);
-    for seed in 0..12 {
+    for seed in 0..18 {
         let dice = &mut SmallRng::seed_from_u64(seed);
         let mut copy = Copy::of_scale(seed, [4, 16, 64][seed as usize % 3]);
         copy.wanted_after = [0, u64::MAX][dice.random_range(0..2)];
@@ -193,7 +194,9 @@ fn whatever_blocks_are_left_a_rescue_makes_no_read_wrong_and_hides_no_hole() {
         }
 
         let (refused, gaps) = (copy.check(), copy.files().gaps().len());
-        (copy.ledger).switch_to(super::purging::next_epoch(&copy.keys));
+        if seed < 12 {
+            (copy.ledger).switch_to(super::purging::next_epoch(&copy.keys));
+        }
         rescues += copy.rescue();
         healed += gaps - copy.files().gaps().len();
         for _ in 0..3 {
