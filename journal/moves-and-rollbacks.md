@@ -48,7 +48,7 @@ A released app has only the version. The old fleet lets its record leave until i
 
 [The model](../crates/check/tests/check/moving/rollbacks.rs) has 471,644 states, with two phones of either kind, one change and two reopenings of the old fleet, and any number of rollbacks of the new. It finds each of seven planted bugs. It leaves out guesses, locks, erasures and a change of key. With two changes it has 4,283,430, and passed too. The simulator runs one fleet, and makes no moves.
 
-That model checked nothing while the old fleet had the record, and so missed [what that fleet had signed](bugs/vouchers-outlive-a-rollback.md). It now has locks, and checks that too, in 1,750,720 states.
+That model checked nothing while the old fleet had the record, and so missed [what that fleet had signed](bugs/vouchers-outlive-a-rollback.md). It now has locks, and checks that too, in 1,761,652 states, with [uncommitted leavings](bugs/a-leaving-comes-back.md).
 
 ## An independent review
 
@@ -69,8 +69,8 @@ It covered the old fleet's wait, the marks and the refund of a repeat.
 
 **What is left.**
 
-- An older app must call twice, 25 minutes apart, and the later copy replaces the earlier. So each such move takes a deletion, of 10 million by default. Once those are spent, deletions are refused, and so are such moves.
+- An older app must call twice, 25 minutes apart, and the later copy replaces the earlier. That took a deletion, and [no longer does](bugs/stale-copy-arrives.md#no-clock).
 - The guide of 0.3.0 has an app take `invalid` from `reset_password` for another key. In the wait that is not so.
-- An identity is signed at once. On paper, a `leave as` that one box has logged and never committed could return with an order that picks that box's copy. If a change of password and an identity have ended the parked copy meanwhile, the key is lost. The model has no forks of a log, and nobody has staged this.
+- An order could bring back a leaving that was never committed, after an identity had ended its copy. [That is mended.](bugs/a-leaving-comes-back.md)
 
 It tried no load, no wait of a real 25 minutes, no older app with a write in doubt, and neither Kotlin, Swift nor a browser.

@@ -116,6 +116,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A `Backup` confirmed a record that a rollback had undone](backup-confirms-an-undone-record.md)
 - [A move brought an abandoned copy into force](stale-copy-arrives.md)
 - [An older app's second `park` ended the wait](a-second-park-ends-the-wait.md)
+- [An order brought back a leaving that was never committed](a-leaving-comes-back.md)
 - [A prepared app heard `no_account` for an account that had moved](prepared-app-hears-no-account.md)
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
 - [A write that the tenth guess had overtaken was acknowledged](early-answer-after-a-lock.md)
@@ -312,6 +313,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Restarts that never overlapped closed the vault](spaced-restarts-close-the-vault.md)
 - [A step of the slow pass could keep a full disk from being tidied](slow-pass-blocks-the-tidying.md)
 - [A second start voted on half-fetched segments](doubt-ends-before-the-reading.md)
+- [After a restart, a replaced file waited for most of the disk to be read](replaced-file-waits-for-the-check.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
 - [A start waited for room in silence](a-start-waits-for-room-in-silence.md)
 - [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*

@@ -8,4 +8,4 @@ An independent review found this bug, before any release had it.
 
 **Fix.** The date is read first.
 
-**Tests.** `on_tpms_a_copy_that_replaces_its_like_waits_as_long_as_that_would_have` in the kernel, and `so_does_one_that_an_older_app_tries_to_move_twice` on software TPMs.
+**Tests.** `on_tpms_a_copy_that_replaces_its_like_waits_as_long_as_that_would_have_and_needs_no_deletion` in the kernel, and `so_does_one_that_an_older_app_tries_to_move_twice` on software TPMs.

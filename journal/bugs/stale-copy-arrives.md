@@ -1,6 +1,6 @@
 # A move brought an abandoned copy into force
 
-Mended: a copy is now [named by its record](../moves-and-rollbacks.md). The ordering by tickets, which this page describes, stays [for older apps](#what-is-left).
+Mended: a copy is now [named by its record](../moves-and-rollbacks.md). Older apps' copies are still ordered by their tickets, but [by no clock](#no-clock).
 
 **How it showed.** A move was cut off after its `park`. A later one said `active`, and its own password then gave no key. An independent tester showed that in two ways: the tool of 0.2.0 had parked under a wrong pepper, or the old fleet was rolled back and used the same version for another password.
 
@@ -32,4 +32,19 @@ That rule was deleted when names came, since on TPMs each repeat of a move would
 
 It cannot help a phone that recovered before the rollback and parks after it. That is the limit of restored stand-ins.
 
-`an_older_apps_move_after_restored_stand_ins_undoes_no_later_change` was expected to fail. It now waits 2 s between its parks, since tickets are dated in seconds.
+`an_older_apps_move_after_restored_stand_ins_undoes_no_later_change` was expected to fail.
+
+## No clock
+
+A ticket's expiry is a host's word. One that dated a ticket far ahead could pin its copy, so that no later move replaced it.
+
+A ticket for a move now says how far its box had applied the account's home log, and the copy's name ends with that era and index. A ticket that is issued after a copy was parked has a greater one. A host can make a box lag, but cannot put it ahead. So a retry or a replay replaces nothing, and no copy is pinned.
+
+| option | why not |
+|---|---|
+| Every `park` replaces | Two replays in turn would spend the name's writes. |
+| A barrier for each ticket | It adds a commit to every step of every move. It would stop only a host that holds its box back across a restoring of the old fleet, which loses more anyway. |
+
+From format 7 on such a replacement costs no deletion. It takes the key, which could reset the record at none. It still takes two of the name's writes, and so does a retry under a new ticket, which used to be free for 30 s. Beside boxes of 0.3.0, each release replaces a copy that the other has named.
+
+The kernel's test is now `a_copy_gives_way_to_a_later_tickets_and_never_to_a_retry_or_a_replay`.

@@ -137,8 +137,8 @@ impl Asked {
                 };
                 return offer(line, ticket, precedence, at, kept_key);
             }
-            (Waiting::Funds(mut ticket), Decision::Funds(funds)) => {
-                ticket.funds = funds;
+            (Waiting::Funds(mut ticket), Decision::Funds(funds, index)) => {
+                (ticket.funds, ticket.head.index) = (funds, index);
                 open::bare_ticket(&line, ticket)
             }
             (Waiting::Barred, Decision::Answer(Answer::Again)) => Answer::Barred,

@@ -12,7 +12,7 @@ use super::Line;
 use super::finish::seal;
 use super::ticket::Ticket;
 use crate::base::{PublicKey, Signature};
-use crate::calls::requests::{Asked, Mover, Moving, Operation};
+use crate::calls::requests::{Asked, Moving, Operation, name_a_copy};
 use crate::governance::keys::Keys;
 use crate::ledger::moves::{Parking, Step};
 use crate::ledger::record::NO_VERSION;
@@ -51,8 +51,8 @@ pub(super) fn check(
         } => {
             let voucher = (keys.lineage(account, &from), here(Some(id)));
             let unforeseen = *line.random("copy's name", &());
-            let mover = Mover::id(unforeseen, ticket.grant().expiry, ticket.token);
-            let record = seal(keys, account, NO_VERSION, mover, record)?;
+            let name = name_a_copy(unforeseen, ticket.issued());
+            let record = seal(keys, account, NO_VERSION, name, record)?;
             Asked::Step(Step::Park(Parking { voucher, version }, record))
         }
         Move::Leave {

@@ -199,7 +199,7 @@ impl Scene {
             Step::Request(it, requesting)
                 if matches!(it.operation, Operation::Read(Read::Funds)) =>
             {
-                requesting.answered(it.receipt.decide(Decision::Funds(Funds::Unstated)))
+                requesting.answered(it.receipt.decide(Decision::Funds(Funds::Unstated, 0)))
             }
             step => step,
         }

@@ -22,6 +22,7 @@ use crate::governance::order::OrderId;
 use crate::ledger::dates::Date;
 use crate::ledger::funds::Funds;
 use crate::ledger::rows::TicketHead;
+use crate::ledger::stamps::Stamp;
 
 /// One opening of the vault. A rollback hands out versions and positions again, so they mean something only within one.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -191,6 +192,12 @@ impl Ticket {
             expiry: self.expiry,
             is_ticket: true,
         }
+    }
+
+    /// Its box had applied the account's home log at least so far.
+    pub fn issued(&self) -> Stamp {
+        let (era, index) = (self.era, self.head.index);
+        Stamp { era, index }
     }
 
     pub fn has_expired(&self, now: SystemTime) -> bool {

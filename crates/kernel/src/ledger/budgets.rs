@@ -174,14 +174,17 @@ impl Head {
     }
 
     pub(super) fn can_write(&self, budgets: Budgets) -> bool {
+        self.has_a_write(budgets) && !(self.is_parked() && budgets.is_spent(Budget::Deletions))
+    }
+
+    pub(super) fn has_a_write(&self, budgets: Budgets) -> bool {
         let writes = self.vacant_version();
         let most =
             u64::from(ORDINARY_VERSIONS) + budgets.granted(Budget::ExtraWrites) / EXTRA_SHARES;
         // An eviction takes a version too, and the last is kept for an erasure.
-        let can_evict = || writes < MAX_VERSION - 2 && !budgets.is_spent(Budget::Deletions);
         u64::from(writes) < most
             && !budgets.is_spent(write_budget(writes))
-            && (!self.is_parked() || can_evict())
+            && (!self.is_parked() || writes < MAX_VERSION - 2)
     }
 
     /// For the tallied tries that no earlier erasure charged, whether or not their lanes have refunded them. Nobody inherits

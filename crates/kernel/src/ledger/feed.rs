@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::command::Attempt;
 use super::head::{Fact, Head};
 use super::lanes::LaneChange;
+use super::moves::Transit;
 use super::rulings::Ruling;
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
@@ -92,7 +93,9 @@ impl Feed {
     /// All but the writes that take three steps, which are in [`super::untold`].
     pub(super) fn note_facts(&mut self, head: &Head, format: u16) {
         let kinds = head.learnt.iter().filter_map(|fact| match fact {
-            Fact::Enrolled | Fact::Moved(_) if head.in_force().is_ok() => Some(Kind::Enrolled),
+            Fact::Enrolled | Fact::Moved(Transit::Arrived(_)) if head.in_force().is_ok() => {
+                Some(Kind::Enrolled)
+            }
             Fact::Reserved if head.has_inherited_a_lock() => Some(Kind::Locked),
             Fact::Reserved if head.learnt.iter().any(|it| matches!(it, Fact::Carried(_))) => {
                 Some(Kind::Wrong)

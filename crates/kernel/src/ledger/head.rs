@@ -75,6 +75,8 @@ pub(super) enum Fact {
     /// Follows the `Wrong` of a try that has a tag.
     Tagged(Tag),
     Dated,
+    /// As `Evicted`, at no deletion.
+    Replaced,
 }
 
 impl Head {
@@ -132,7 +134,7 @@ impl Head {
             Fact::Emptied | Fact::Reserved | Fact::Dated => {}
             Fact::Moved(transit) => self.transit = Some(transit),
             // It takes a version, as an erasure does, so no two records share one.
-            Fact::Evicted => (_, self.record) = (self.past().next_version(), None),
+            Fact::Evicted | Fact::Replaced => (_, self.record) = (self.past().next_version(), None),
             Fact::Unparked => self.transit = None,
         }
         if had_record && self.record.is_none() {
@@ -141,6 +143,9 @@ impl Head {
     }
 
     fn supersede(&mut self, by: TryId) {
+        if let Some(Transit::Announced(.., from)) = self.transit {
+            self.transit = from.map(Transit::Arrived);
+        }
         self.record = self.record.map(|from| {
             self.past().unsettled = Some(Maker::Change { by, from });
             self.past().next_version()

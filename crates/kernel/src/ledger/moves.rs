@@ -3,6 +3,9 @@
 //! Leaving is an erasure after which the name never enrolls again. So once it is settled, every guess is on the count and
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
+//! An order can also bring back an entry that was never committed. So a record's leaving is *announced* first, and from
+//! that commit on nothing else can replace it, and so outdate its copy.
+//!
 //! On TPMs an order can undo 25 minutes, and revokes no signature. So a name that has left or is locked is first *dated*,
 //! and nothing is signed of it until no order can undo that entry.
 //!
@@ -39,13 +42,15 @@ pub(crate) enum Transit {
     ParkedAt(Parking, u64),
     /// Likewise, and the record's enrollment id is its predecessor's name for it. No word of a version ends it.
     Named(Parking, u64),
+    /// The record is in force, and in this era a change makes it leave instead. With where it had arrived from.
+    Announced(Destination, u32, Option<Lineage>),
 }
 
 impl Transit {
     pub fn parking(self) -> Option<Parking> {
         match self {
             Self::Parked(it) | Self::ParkedAt(it, _) | Self::Named(it, _) => Some(it),
-            Self::Left(_) | Self::Arrived(_) => None,
+            Self::Left(_) | Self::Arrived(_) | Self::Announced(..) => None,
         }
     }
 }
@@ -96,6 +101,8 @@ pub(crate) enum Step {
     DiscardAt(Version),
     /// From format 7 on.
     Date,
+    /// Likewise. Its proposer could take a `Leave` of the record at this version.
+    Announce(Destination, Version),
 }
 
 impl Step {
@@ -163,13 +170,21 @@ impl Head {
             | Step::DiscardAt(_)
             | Step::Date => return false,
             Step::Arrive { from, .. } => Some(from),
-            Step::Leave { .. } => None,
+            Step::Leave { .. } | Step::Announce(..) => None,
         };
         self.parking().is_some_and(|it| Some(it.voucher.0) != asked)
     }
 
     pub fn has_left(&self) -> bool {
         matches!(self.transit, Some(Transit::Left(_)))
+    }
+
+    /// Where its record is about to go. Some box may have logged that `Leave`, and no order goes back to an earlier era.
+    pub fn announced(&self) -> Option<Destination> {
+        match self.transit? {
+            Transit::Announced(to, era, _) if era == self.now.era => Some(to),
+            _ => None,
+        }
     }
 
     /// Leaving takes a version only if it erases a record.
@@ -190,6 +205,7 @@ impl Head {
     pub fn origin(&self) -> Option<Lineage> {
         match self.transit? {
             Transit::Arrived(from) => Some(from),
+            Transit::Announced(.., from) => from,
             Transit::Left(to) => locker(to),
             Transit::Parked(_) | Transit::ParkedAt(..) | Transit::Named(..) => None,
         }
@@ -213,6 +229,7 @@ impl Head {
                 self.dated.is_none() && (has_ended || is_vacant && self.has_left())
             }
             (_, Some(Transit::Left(_))) => false,
+            (Step::Announce(_, from), _) => self.in_force() == Ok(*from),
             (
                 Step::Arrive {
                     record: Some(to),
@@ -265,13 +282,20 @@ impl Head {
             | Step::Arrive {
                 record: Some(_), ..
             }
-            | Step::Date => true,
+            | Step::Date
+            | Step::Announce(..) => true,
+            Step::ParkAgain(..) if self.is_replaced_for_free() => self.has_a_write(budgets),
             Step::Arrive {
                 guesses_left: ..GUESSES,
                 ..
             } if budgets.is_spent(Budget::Allowance) => false,
             _ => self.can_write(budgets),
         }
+    }
+
+    /// From format 7 on, a copy that gives way to its like costs no deletion. On TPMs every released app's move does that.
+    fn is_replaced_for_free(&self) -> bool {
+        matches!(self.transit, Some(Transit::ParkedAt(..)))
     }
 
     fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool, now: Option<u64>) {
@@ -282,9 +306,13 @@ impl Head {
             Step::Park(..) | Step::ParkAgain(..) | Step::ParkNamed(..) if !opens => return,
             Step::Discard { .. } | Step::DiscardAt(_) => return self.learn(Fact::Evicted),
             Step::Date => return self.learn(Fact::Dated),
+            Step::Announce(to, _) => Transit::Announced(to, self.now.era, self.origin()),
             // It keeps its index, or a move that is repeated would never end. An order can only bring its like back.
             Step::ParkAgain(parking, ..) => {
                 let before_the_eviction = self.transit;
+                if self.is_replaced_for_free() {
+                    self.learn(Fact::Replaced);
+                }
                 self.occupy(Fact::Enrolled);
                 before_the_eviction.unwrap_or(Transit::Parked(parking))
             }
@@ -299,13 +327,10 @@ impl Head {
                 Transit::Named(parking, self.now.index)
             }
             Step::Leave { to, enrollment, .. } => {
-                match enrollment {
-                    Some(enrollment) => self.learn(Fact::Erased {
-                        by: no_try(GUESSES),
-                        enrollment,
-                    }),
-                    None => self.occupy(Fact::Reserved),
+                if enrollment.is_some() {
+                    return self.leave(to, enrollment);
                 }
+                self.occupy(Fact::Reserved);
                 Transit::Left(to)
             }
             Step::Arrive {
@@ -325,6 +350,14 @@ impl Head {
             }
         };
         self.learn(Fact::Moved(transit));
+    }
+
+    /// With its record. A retry of the enrollment is recognised only if that is named.
+    pub(super) fn leave(&mut self, to: Destination, enrollment: Option<TryId>) {
+        let by = no_try(GUESSES);
+        let enrollment = enrollment.unwrap_or(by);
+        self.learn(Fact::Erased { by, enrollment });
+        self.learn(Fact::Moved(Transit::Left(to)));
     }
 
     /// Takes a name that has no record in force.

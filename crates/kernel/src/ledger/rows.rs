@@ -32,7 +32,7 @@ pub(crate) struct Found {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct TicketHead {
     /// An entry of the home log after which it was true.
-    index: u64,
+    pub index: u64,
     bytes: Vec<u8>,
 }
 

@@ -20,6 +20,8 @@ enum Bug {
     IdentityEndsItsOwnVersion,
     VouchesAtOnce,
     TellsOfALockAtOnce,
+    ChangesWhatIsAnnounced,
+    IdentifiesAnAnnouncedLock,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -67,6 +69,8 @@ struct World {
     /// The old fleet's record and what became of it, now and as an order could bring them back.
     old: (Record, Fate),
     old_floor: (Record, Fate),
+    /// The record whose leaving is announced. One box may have logged that leaving, and an order may choose its copy.
+    announced: Option<Record>,
     opening: u8,
     was_inexact: bool,
     new: Successor,
@@ -104,20 +108,31 @@ impl World {
             false => (self.opening, record.version),
         };
 
-        step(is_here && record.version < LAST_VERSION, &|it| {
-            (it.old.0.version, it.old.0.password) = (record.version + 1, it.opening)
+        let is_bound = self.announced.is_some() && !has(Bug::ChangesWhatIsAnnounced);
+        step(
+            is_here && record.version < LAST_VERSION && !is_bound,
+            &|it| (it.old.0.version, it.old.0.password) = (record.version + 1, it.opening),
+        );
+        step(is_here && self.announced == Some(record), &|it| {
+            (it.old.1, it.announced) = (Fate::Left, None)
         });
         step(is_here, &|it| it.old.1 = Fate::Locked);
-        step(true, &|it| it.old_floor = it.old);
-        for is_inexact in [false, true] {
+        step(true, &|it| {
+            it.old_floor = it.old;
+            it.announced.take_if(|its| self.old != (*its, Fate::Here));
+        });
+        let stray = self.announced.map(|it| ((it, Fate::Left), true));
+        let copies = [(self.old, false), (self.old_floor, true)];
+        for (copy, is_inexact) in copies.into_iter().chain(stray) {
             step(self.opening < LAST_OPENING, &|it| {
-                it.old = if is_inexact { it.old_floor } else { it.old };
-                (it.old_floor, it.opening) = (it.old, it.opening + 1);
+                (it.old, it.old_floor, it.announced) = (copy, copy, None);
+                it.opening += 1;
                 it.was_inexact |= is_inexact;
             });
         }
         step(is_here, &|it| it.identity = Some((name, it.new.copy)));
-        step(self.old.1 == Fate::Locked, &|it| {
+        let may_tell = self.announced.is_none() || has(Bug::IdentifiesAnAnnouncedLock);
+        step(self.old.1 == Fate::Locked && may_tell, &|it| {
             it.identity = Some(((self.opening, u8::MAX), it.new.copy))
         });
 
@@ -173,7 +188,7 @@ impl World {
                         }
                         None => own.record.version == record.version,
                     };
-                    step(is_here && is_the_same, &|it| it.old.1 = Fate::Left);
+                    step(is_here && is_the_same, &|it| it.announced = Some(record));
                 }
             }
             if let Phone::Parking(own) | Phone::Leaving(own) = phone {
@@ -249,6 +264,8 @@ fn each_rule_for_rollbacks_is_needed() {
         Bug::IdentityEndsItsOwnVersion,
         Bug::VouchesAtOnce,
         Bug::TellsOfALockAtOnce,
+        Bug::ChangesWhatIsAnnounced,
+        Bug::IdentifiesAnAnnouncedLock,
     ] {
         let found = explore(|it: World| it.check().map(|()| it.successors(Some(bug))));
         assert!(found.is_err(), "{bug:?}");

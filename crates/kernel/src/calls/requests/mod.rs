@@ -48,7 +48,7 @@ pub(crate) use self::forgetting::Forgetting;
 use self::forgetting::{fence_a_lockout, may_lack_locks, relock_late};
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, quick_sites, report_fence, settle};
-pub(crate) use self::moving::{Asked, Mover, Moving};
+pub(crate) use self::moving::{Asked, Moving, name_a_copy};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;

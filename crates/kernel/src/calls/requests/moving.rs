@@ -3,13 +3,12 @@
 use hushvault_protocol::moving::{Destination, Identity, RecordName, Whereabouts};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::token::{Denial, Fingerprint};
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 use hushvault_protocol::{EnrollmentId, Version};
 
 use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
-use crate::base::tuning::MOVE_RETRIES_S;
 use crate::consensus::replica::Replica;
 use crate::governance::formats::{AFTER_0_2_0, AFTER_0_3_0};
 use crate::governance::keys::{Lineage, TryId};
@@ -18,6 +17,7 @@ use crate::ledger::head::Head;
 use crate::ledger::moves::{Move, Parking, Step, Transit};
 use crate::ledger::record::{Record, Sealed};
 use crate::ledger::rulings::NoRecord;
+use crate::ledger::stamps::Stamp;
 
 #[derive(Clone, Default)]
 pub struct Moving {
@@ -49,32 +49,21 @@ pub(crate) enum Asked {
     Inquiry(RecordName, Destination, Option<PepperCheck>),
 }
 
-/// The ticket that a released app parked a copy with: its expiry, and its token. The copy's name ends with these.
+/// A released app's copy is named by where home's log stood when its ticket was issued. No host can make that later.
 ///
 /// After restored stand-ins, two copies for one voucher can differ in their password. To compare them would test a password
-/// at no guess. So a later move's copy replaces an earlier one's.
-#[derive(PartialEq, PartialOrd)]
-pub(crate) struct Mover(u64, [u8; 6]);
+/// at no guess. So a later ticket's copy replaces an earlier one's. The rest is random, or an identity could foresee it.
+pub(crate) fn name_a_copy(mut random: [u8; 16], issued: Stamp) -> EnrollmentId {
+    random[6..10].copy_from_slice(&issued.era.to_be_bytes());
+    random[10..].copy_from_slice(&issued.index.to_be_bytes()[2..]);
+    EnrollmentId(random)
+}
 
-impl Mover {
-    /// The rest is random, so that no identity can name a copy beforehand.
-    pub fn id(mut id: [u8; 16], expiry: u64, token: Fingerprint) -> EnrollmentId {
-        id[5..10].copy_from_slice(&expiry.to_be_bytes()[3..]);
-        id[10..].copy_from_slice(&token.0);
-        EnrollmentId(id)
-    }
-
-    fn of(record: &Record) -> Self {
-        let id = record.enrollment_id.0;
-        let expiry = (u128::from_be_bytes(id) >> 48) as u64 % (1 << 40);
-        Self(expiry, std::array::from_fn(|at| id[10 + at]))
-    }
-
-    /// Release 0.2.0 kept a hash there, which is far from any time.
-    fn follows(&self, other: &Self) -> bool {
-        self.0.abs_diff(other.0) > 1 << 24
-            || self > other && (self.1 != other.1 || self.0 - other.0 > MOVE_RETRIES_S)
-    }
+/// Earlier releases kept a hash or a time there, and either passes for an era that has yet to come.
+fn is_later(own: &Record, parked: &Record, now: Stamp) -> bool {
+    let now = name_a_copy([0; _], now);
+    let [own, parked, now] = [&own.enrollment_id, &parked.enrollment_id, &now].map(|it| &it.0[6..]);
+    parked < own || parked > own.max(now)
 }
 
 impl From<Whereabouts> for Next {
@@ -145,7 +134,7 @@ impl Moving {
                 may_evict &= !can_discard || parked.body.reset_check.is(&own.body.reset_check);
                 if scene.head.parking() == Some(*parking) {
                     let may_replace = can_discard && !scene.head.has_a_named_copy();
-                    let is_later = may_replace && Mover::of(&own).follows(&Mover::of(&parked));
+                    let is_later = may_replace && is_later(&own, &parked, scene.home().stamp());
                     // No box knows which pepper is right. The copy may be the only one, and this phone must not leave for it.
                     if own.body.pepper_check != parked.body.pepper_check || is_later && !may_evict {
                         return Whereabouts::Vacant(parking.version).into();
@@ -170,6 +159,12 @@ impl Moving {
             || is_barred
         {
             Answer::AllowanceSpent.into()
+        } else if let Step::Leave { to, from, .. } = step
+            && format >= AFTER_0_3_0
+            && scene.head.in_force().is_ok()
+            && scene.head.announced() != Some(to)
+        {
+            propose(Step::Announce(to, from), false, scene)
         } else {
             propose(step, may_evict, scene)
         }
@@ -254,8 +249,9 @@ impl Moving {
                     _ if head.dated.is_none() => propose(Step::Date, false, scene),
                     // Released apps take most other answers for a name that has no record.
                     Some(_) => Answer::Invalid(Objection::Moved).into(),
+                    None if head.has_left() || head.announced().is_some() => Answer::Locked.into(),
                     // Its copy can go at once: an order that undoes the lock gives the record another name.
-                    None if matches!(self.asked, Asked::Notice(Some(_))) && !head.has_left() => {
+                    None if matches!(self.asked, Asked::Notice(Some(_))) => {
                         Next::Decide(Decision::Stayed(Some(Version::MAX)))
                     }
                     None => Answer::Locked.into(),

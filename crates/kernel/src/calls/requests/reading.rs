@@ -26,7 +26,7 @@ pub enum Read {
     Marks,
     /// The status of an account that nobody has, which needs no read.
     Barrier,
-    /// Likewise, what a ticket for an enrollment or a deletion must know of this log.
+    /// Likewise, what a ticket for an enrollment, a deletion or a move must know of this log.
     Funds,
     /// Likewise, for a token that names none of these issuers. It is denied only if they are still those in force.
     UnknownIssuer(Vec<IssuerKey>),
@@ -96,7 +96,10 @@ impl Read {
                 (Err(_), _) => Self::Fate(TryId([0; _])).passed_barrier(scene),
             },
             // A round that is out of date costs only another `open`.
-            Self::Funds => Next::Reply(Decision::Funds(scene.home().funds(None))),
+            Self::Funds => Next::Reply(Decision::Funds(
+                scene.home().funds(None),
+                scene.home().through(),
+            )),
             Self::UnknownIssuer(known) => {
                 let in_force = scene.home().in_force().charter.issuers.keys();
                 Next::Reply(match in_force.eq(known.iter().copied()) {

@@ -15,8 +15,8 @@ pub(crate) enum Decision {
     Hint(Hint),
     /// The account must be read again, and nothing has been proposed.
     Unread,
-    /// For a ticket that has no record.
-    Funds(Funds),
+    /// For a ticket that has no record. With how far home is applied.
+    Funds(Funds, u64),
     /// The record in force.
     Located(Box<Found>),
     /// The same, if it has taken effect since the request was made.

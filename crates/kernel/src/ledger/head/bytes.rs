@@ -9,7 +9,7 @@
 //! | 6 for each with a tag | that tag |
 //! | about 6 for each after the fifth | the lane that it names, and its stamp |
 //! | about 16, after any change | the [`Past`], and the record's version |
-//! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
+//! | 5 once it has arrived from another fleet, and 17 or more while it is parked or leaves | its `Transit` |
 //! | 1 until a write is settled, from format 6 on | what the feed has yet to tell |
 //! | about 4, once it has left or is locked, on TPMs | the index at which it was dated |
 

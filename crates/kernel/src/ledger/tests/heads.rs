@@ -108,6 +108,13 @@ fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
         heads.push(&head);
         assert!(heads.bytes() <= HEAD_BYTES, "{}", heads.bytes());
 
+        // A deletion leaves an announcement beside a write that is not settled. A change ends it.
+        let (mut leaving, parking) = (head.clone(), head.parking().unwrap());
+        let (origin, to) = parking.voucher;
+        leaving.transit = Some(Transit::Announced(to, u32::MAX, Some(origin)));
+        leaving.past.as_mut().unwrap().unsettled = Some(crate::ledger::versions::Maker::Deletion);
+        assert!(leaving.to_bytes().len() <= bytes.len());
+
         // Nothing is parked beside a write that is not settled.
         head.transit = head.parking().map(|it| Transit::Named(it, u64::MAX));
         (head.past.as_mut().unwrap().unsettled, head.untold.0) = (None, 0);

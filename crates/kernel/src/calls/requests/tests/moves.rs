@@ -4,13 +4,12 @@ use hushvault_protocol::fleet::RootKey;
 use hushvault_protocol::moving::{Destination, Identity, Predecessor, RecordName, Whereabouts};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::token::Fingerprint;
-use hushvault_protocol::{FleetId, GUESSES};
+use hushvault_protocol::{EnrollmentId, FleetId, GUESSES};
 
 use super::*;
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_SECONDS_ABOVE;
-use crate::calls::requests::{Asked, Closing, Mover, Moving};
+use crate::calls::requests::{Asked, Closing, Moving, name_a_copy};
 use crate::governance::Charter;
 use crate::governance::amendment::{Amendment, CharterCommand, Inheritance, Provision};
 use crate::governance::budget::Budget;
@@ -18,9 +17,11 @@ use crate::governance::keys::Lineage;
 use crate::governance::order::Signed;
 use crate::governance::releases::{Approvals, TpmTerms};
 use crate::ledger::feed::Kind;
-use crate::ledger::moves::{Move, Parking, Step};
+use crate::ledger::moves::{Move, Parking, Step, Transit};
 use crate::ledger::record::Sealed;
 use crate::ledger::rulings::NoRecord;
+use crate::ledger::stamps::Stamp;
+use crate::store::segments::{self, Key, Row};
 
 const TO: Destination = Destination([7; _]);
 const FROM: Lineage = Lineage([8; _]);
@@ -352,20 +353,35 @@ impl Bench {
         }
     }
 
-    /// A released app's copy, under a ticket with this expiry and token.
-    fn copy_under(&self, expiry: u64, token: u8) -> (Parking, Box<Sealed>) {
+    /// A released app's copy, with this name.
+    fn copy_named(&self, name: EnrollmentId) -> (Parking, Box<Sealed>) {
         let Step::Park(parking, record) = self.parking(TO) else {
             unreachable!()
         };
         let mut record = record.open_proposed(&self.cx.keys, account()).unwrap();
-        record.enrollment_id = Mover::id([0; _], expiry, Fingerprint([token; _]));
+        record.enrollment_id = name;
         let record = record.seal_proposed(&self.cx.keys, account());
         (parking, record.into())
     }
 
-    /// Whether the app that parks that copy may leave.
-    fn may_leave(&mut self, expiry: u64, token: u8) -> bool {
-        let (parking, record) = self.copy_under(expiry, token);
+    /// Where home stands for a ticket that is issued now.
+    fn ticket(&mut self) -> Stamp {
+        let Decision::Funds(_, index) = self.serve(Operation::Read(Read::Funds)) else {
+            panic!("it gets no ticket")
+        };
+        Stamp {
+            index,
+            ..self.logs[HOME].ledger.stamp()
+        }
+    }
+
+    /// Whether the app that parks a copy under that ticket may leave.
+    fn may_leave(&mut self, ticket: Stamp) -> bool {
+        self.may_leave_for(name_a_copy([self.last_id as u8; _], ticket))
+    }
+
+    fn may_leave_for(&mut self, name: EnrollmentId) -> bool {
+        let (parking, record) = self.copy_named(name);
         match self.serve(scoped(taking(Step::Park(parking, record)), true)) {
             Decision::Answer(Answer::Whereabouts(Whereabouts::Parked)) => true,
             Decision::Answer(Answer::AllowanceSpent) => false,
@@ -456,42 +472,60 @@ fn on_tpms_no_app_hears_parked_until_the_copy_is_below_the_floor() {
 
 /// See journal/bugs/stale-copy-arrives.md.
 #[test]
-fn a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay() {
-    let mut bench = Bench::empty();
-    for (expiry, token, replaced) in [
-        (100, 1, 0),
-        (130, 1, 0),
-        (101, 2, 1),
-        (100, 1, 1),
-        (101, 2, 1),
-        (132, 2, 2),
-    ] {
-        assert!(bench.may_leave(expiry, token));
-        if replaced > 0 {
-            let (parking, record) = bench.copy_under(expiry, token);
+fn a_copy_gives_way_to_a_later_tickets_and_never_to_a_retry_or_a_replay() {
+    for format in [6, 7] {
+        let (mut bench, mut tickets) = (Bench::empty(), Vec::new());
+        bench.amend(Provision::Format { format }, |_| ());
+        for replaced in 0..3 {
+            let ticket = bench.ticket();
+            tickets.push(ticket);
+            for again in tickets.iter().chain(&tickets) {
+                assert!(bench.may_leave(*again));
+            }
+            let (parking, record) = bench.copy_named(name_a_copy([0; _], ticket));
             let held_back = Move {
                 account: account(),
-                step: Step::ParkAgain(parking, record, 0),
+                step: Step::ParkAgain(parking, record, if replaced == 0 { 1 } else { 0 }),
                 may_evict: true,
                 order: [0, 1, 2, 3, 4],
             };
             bench.commit_alone(HOME, Command::Move(held_back));
+            let copies = bench.logs[HOME].ledger.standing.totals.enrollments;
+            assert_eq!(copies, replaced + 1);
+            assert_eq!(bench.deletions(), if format == 6 { replaced } else { 0 });
         }
-        assert_eq!(bench.deletions(), replaced);
+        bench.serve(arriving(Some(TO), FROM));
+        assert!(bench.head().in_force().is_ok());
     }
-    bench.serve(arriving(Some(TO), FROM));
-    assert!(bench.head().in_force().is_ok());
+}
+
+#[test]
+fn so_does_one_that_0_3_0_has_named_by_a_time() {
+    let mut bench = Bench::empty();
+    let by_time = EnrollmentId((1_800_000_000_u128 << 48).to_be_bytes());
+    assert!(bench.may_leave_for(by_time));
+    let ticket = bench.ticket();
+    assert!(bench.may_leave(ticket) && bench.may_leave(ticket));
+    assert_eq!(bench.logs[HOME].ledger.standing.totals.enrollments, 2);
 }
 
 /// See journal/bugs/a-second-park-ends-the-wait.md.
 #[test]
-fn on_tpms_a_copy_that_replaces_its_like_waits_as_long_as_that_would_have() {
+fn on_tpms_a_copy_that_replaces_its_like_waits_as_long_as_that_would_have_and_needs_no_deletion() {
     let mut bench = Bench::empty().on_tpms();
-    assert!(!bench.may_leave(100, 1));
-    assert!(!bench.may_leave(101, 2));
-    bench.wait_for_the_floors();
-    assert!(bench.may_leave(1700, 3));
-    assert_eq!(bench.deletions(), 2);
+    bench.amend(NO_CHANGE, |it| it.deletions = 0);
+    for is_lasting in [false, false, true] {
+        if is_lasting {
+            bench.wait_for_the_floors();
+        }
+        let ticket = bench.ticket();
+        assert_eq!(bench.may_leave(ticket), is_lasting);
+    }
+    let totals = &bench.logs[HOME].ledger.standing.totals;
+    assert_eq!(
+        (totals.enrollments, totals.parked, bench.deletions()),
+        (3, 1, 0)
+    );
 }
 
 /// See journal/bugs/vouchers-outlive-a-rollback.md. A closed account's notice is signed at once.
@@ -760,4 +794,95 @@ fn a_production_fleet_takes_only_the_word_of_the_predecessor_that_its_custodians
     }
     bench.serve(asking(Asked::Heed(None), named, true));
     assert_eq!((bench.head().has_left(), bench.deletions()), (true, 0));
+}
+
+/// The old fleet, once home has so many entries of a leaving. Nothing else has heard of it.
+fn with_entries_of_a_leaving(entries: usize) -> Bench {
+    let (mut bench, secret) = (Bench::empty(), ResetSecret::new([1; _]));
+    let Operation::Enroll(mut enrollment) = bench.enrolling() else {
+        unreachable!()
+    };
+    let keys = &bench.cx.keys;
+    let mut record = enrollment.record.open_proposed(keys, account()).unwrap();
+    record.body.reset_check = secret.check();
+    *enrollment.record = record.seal_proposed(keys, account());
+    bench.serve(Operation::Enroll(enrollment));
+    bench.request(Operation::Move(Moving {
+        asked: Asked::Step(Step::Leave {
+            to: TO,
+            from: 1,
+            enrollment: None,
+        }),
+        secret: Some(secret),
+        names_the_record: true,
+        ..Moving::default()
+    }));
+    (0..entries).for_each(|_| bench.apply(HOME));
+    bench.requests.dismiss(&mut bench.cx);
+    bench.outcome();
+    // What it had proposed next dies with it.
+    bench.logs[HOME].proposer = Bench::empty().logs.into_iter().next().unwrap().proposer;
+    bench
+}
+
+/// The leader logs the entry that erases the record, and is cut off. An order may open the vault from its copy.
+/// See journal/bugs/a-leaving-comes-back.md.
+#[test]
+fn no_copy_is_ended_while_an_order_could_bring_its_uncommitted_leaving_back() {
+    let has_left = |entries: &usize| with_entries_of_a_leaving(*entries).head().has_left();
+    let committed = (1..10).find(has_left).unwrap() - 1;
+    let fates: [fn(&mut Bench); 4] = [
+        |old| drop(old.serve(old.writing(1, RIGHT))),
+        |old| drop(old.serve(old.resetting(1))),
+        |old| drop(old.serve(Operation::Delete)),
+        |old| (0..GUESSES).for_each(|number| drop(old.serve(trying(number)))),
+    ];
+    for (number, fate) in fates.into_iter().enumerate() {
+        let (mut old, mut new) = (
+            with_entries_of_a_leaving(committed).on_tpms(),
+            Bench::empty(),
+        );
+        assert_eq!(
+            new.hears(offering(&new, (1, 1), 0, true)),
+            Whereabouts::Parked
+        );
+        fate(&mut old);
+        let identify = Asked::Notice(Some(RecordName([1; _])));
+        if let Decision::Stayed(Some(version)) = old.serve(asking(identify, FROM, false)) {
+            new.serve(offering(&new, (2, version), 1, false));
+        }
+        new.serve(arriving(Some(TO), FROM));
+        assert_eq!(new.head().in_force(), Ok(1), "fate {number} loses the key");
+    }
+}
+
+#[test]
+fn an_announced_record_is_served_and_the_feed_shows_nothing_until_a_change_makes_it_leave() {
+    let mut bench = with_entries_of_a_leaving(2);
+    assert_eq!(bench.head().announced(), Some(TO));
+    assert!(matches!(bench.serve(trying(RIGHT)), Decision::Right { .. }));
+    let enrollments = bench.feed().into_iter().filter(|it| it.0 == Kind::Enrolled);
+    assert_eq!(enrollments.count(), 1);
+    let heard = bench.serve(bench.writing(1, RIGHT));
+    assert!(matches!(
+        heard,
+        Decision::Answer(Answer::Invalid(Objection::Moved))
+    ));
+    let heard = bench.serve(Operation::Move(Moving::default()));
+    assert!(matches!(heard, Decision::Left(TO, 10)));
+}
+
+/// It may be one that an order has brought back, and whose copy is gone.
+#[test]
+fn an_announcement_of_an_earlier_era_binds_nothing_and_loses_no_origin() {
+    let mut bench = with_entries_of_a_leaving(2);
+    let mut head = bench.head();
+    head.transit = Some(Transit::Announced(TO, bench.ticket().era + 1, Some(FROM)));
+    let bytes = head.to_bytes();
+    let row = Row::new(Key::of(account()), &bytes, segments::Record::AsBefore);
+    bench.logs[HOME].ledger.store.put(row);
+    assert!(bench.has_arrived_from(FROM));
+    let heard = bench.serve(bench.resetting(1));
+    assert!(matches!(heard, Decision::Answer(Answer::Changed)));
+    assert_eq!(bench.head().transit, Some(Transit::Arrived(FROM)));
 }
