@@ -21,7 +21,7 @@ Copies of one key, version and pepper have one password, unless the old fleet wa
 
 **Cost.** About 60 lines in the kernel, and a new step in format 6. A move that is repeated with another token, or after 30 s, evicts its earlier copy. That takes a deletion from the budget, is refused while that is spent, and shows as `erased` in the new fleet's feed. It also takes two of the name's writes there, as an independent tester showed. So by reading, about 500 moves that are cut off use up the default budget for that name, and its key stays in the old fleet. A copy under a wrong pepper [blocks the move](copy-blocks-a-move.md) until the password is changed.
 
-**Test.** `a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_same_version` and `no_move_leaves_for_a_copy_under_another_pepper` both failed on boxes without the fix. The kernel has `a_copy_gives_way_to_a_later_moves_and_never_to_a_retry_or_a_replay` and the test after it. The scripts of both testers now keep the key, and the second one's 144 races of a call with a move end as before.
+**Test.** `a_move_brings_its_own_copy_into_force_and_not_an_abandoned_one_of_the_same_version` and `no_move_leaves_for_a_copy_under_another_pepper` both failed on boxes without the fix. The kernel has `a_copy_gives_way_to_a_later_tickets_and_never_to_a_retry_or_a_replay` and the test after it. The scripts of both testers now keep the key, and the second one's 144 races of a call with a move end as before.
 One older test parked twice to show that a retry is free, with a new token each time. It now uses one token.
 
 ## What is left
@@ -46,5 +46,3 @@ A ticket for a move now says how far its box had applied the account's home log,
 | A barrier for each ticket | It adds a commit to every step of every move. It would stop only a host that holds its box back across a restoring of the old fleet, which loses more anyway. |
 
 From format 7 on such a replacement costs no deletion. It takes the key, which could reset the record at none. It still takes two of the name's writes, and so does a retry under a new ticket, which used to be free for 30 s. Beside boxes of 0.3.0, each release replaces a copy that the other has named.
-
-The kernel's test is now `a_copy_gives_way_to_a_later_tickets_and_never_to_a_retry_or_a_replay`.
