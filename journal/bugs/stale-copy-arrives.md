@@ -45,4 +45,6 @@ A ticket for a move now says how far its box had applied the account's home log,
 | Every `park` replaces | Two replays in turn would spend the name's writes. |
 | A barrier for each ticket | It adds a commit to every step of every move. It would stop only a host that holds its box back across a restoring of the old fleet, which loses more anyway. |
 
+Our first draft read the index after a `finish` had taken it out of the ticket, so no copy was ever replaced. Only the test on real boxes showed that.
+
 From format 7 on such a replacement costs no deletion. It takes the key, which could reset the record at none. It still takes two of the name's writes, and so does a retry under a new ticket, which used to be free for 30 s. Beside boxes of 0.3.0, each release replaces a copy that the other has named.

@@ -16,11 +16,12 @@ use crate::calls::requests::{Asked, Moving, Operation, name_a_copy};
 use crate::governance::keys::Keys;
 use crate::ledger::moves::{Parking, Step};
 use crate::ledger::record::NO_VERSION;
+use crate::ledger::stamps::Stamp;
 
 pub(super) fn check(
     line: &Line,
     name: &AccountId,
-    ticket: &Ticket,
+    (ticket, issued): (&Ticket, Stamp),
     asked: Move,
 ) -> Result<Moving, Objection> {
     let keys = &*line.keys;
@@ -51,7 +52,7 @@ pub(super) fn check(
         } => {
             let voucher = (keys.lineage(account, &from), here(Some(id)));
             let unforeseen = *line.random("copy's name", &());
-            let name = name_a_copy(unforeseen, ticket.issued());
+            let name = name_a_copy(unforeseen, issued);
             let record = seal(keys, account, NO_VERSION, name, record)?;
             Asked::Step(Step::Park(Parking { voucher, version }, record))
         }

@@ -330,8 +330,6 @@ async fn an_older_apps_move_after_restored_stand_ins_undoes_no_later_change() {
     fleets.old.people().enroll(0..1);
     let heard = park_a_copy_under(typed(1), 0, 1, fleets).await;
     assert_eq!(heard, Whereabouts::Parked);
-    // Tickets are dated in seconds.
-    tokio::time::sleep(Duration::from_secs(2)).await;
     assert!(park_by_version(fleets).await && leave_by_version(fleets).await);
     let heard = fleets.phone(0).recover(typed(0)).await;
     assert_eq!(heard.name(), "key", "{heard}");

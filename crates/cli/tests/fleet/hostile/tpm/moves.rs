@@ -73,8 +73,6 @@ async fn so_does_one_that_an_older_app_tries_to_move_twice() {
     let fleets @ Fleets { old, new } = &fleets().await;
     let before = Machines::copy(new);
     assert!(!park_by_version(fleets).await);
-    // Tickets are dated in seconds.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     if park_by_version(fleets).await {
         leave_by_version(fleets).await;
     }
