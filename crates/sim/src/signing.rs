@@ -66,7 +66,8 @@ fn try_out(seed: u64) -> Checked<bool> {
     let mut victims = all.clone();
     victims.retain(|it| !able[..3].contains(it));
     let mut was_alone = false;
-    for round in 0..3 {
+    // Stand-ins that have accepted a ballot with a substitute give none of its seats to another.
+    for round in 0..if options.tpm { 3 } else { 1 } {
         let has_begun_all = |world: &World, index: &usize| {
             order.is_spent_by(&world.machines[*index].hardware.marks().logs)
         };
@@ -79,7 +80,7 @@ fn try_out(seed: u64) -> Checked<bool> {
             let pause = world.dice.any_scale_up_to(millis(1500));
             world.run_for(pause)?;
         }
-        for index in victims.clone() {
+        for &index in &victims {
             if world.dice.chance(0.6) {
                 let has_begun = |index: usize, log: usize| {
                     world.machines[index].hardware.marks().logs[log].era() >= order.era
@@ -88,8 +89,6 @@ fn try_out(seed: u64) -> Checked<bool> {
                 was_alone |= has_begun_all(&world, &index) && (0..LOGS).any(is_its_own);
                 world.kill(index);
                 world.start(index)?;
-                // Stand-ins that have accepted one substitute in a seat take no second.
-                victims.retain(|it| options.tpm || *it != index);
             }
         }
         // As `order submit` does.

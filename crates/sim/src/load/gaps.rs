@@ -254,6 +254,8 @@ fn links_that_have_just_stalled_do_not_delay_the_heirs_of_dead_sites() {
         let others = [(0, 3), (0, 4), (3, 4)].into_iter();
         let ways = Vec::from_iter(others.flat_map(|(a, b)| [(a, b), (b, a)]));
         scene.cut(&ways, millis(400));
+        // Voters pass over a candidate whose last report was lost, until its next.
+        scene.watch(millis(250));
         scene.lose_sites(&[1, 2], Ailment::Dead);
     });
 }
