@@ -77,6 +77,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The stand-in chip's file](stand-in-chip.md)
 - [Marks in two pairs](marks-in-pairs.md): two syncs before an acknowledgement, and why not one
 - [Two syncs, with three blocks of marks](two-syncs.md): an intent beside the journal, and a start that syncs its files at once
+- [A quicker start on slow disks](a-quicker-start.md), and the soak there
 - [A chip made of a TPM](tpm-chip.md), and approved releases
 - [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded
 - [A boot image with no way in](boot-image.md): why Linux is built from source, the disk, the operator's channel, and attesting many chips

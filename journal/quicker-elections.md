@@ -44,6 +44,19 @@ Real processes ran `lost-sites.toml` on 15 boxes and the world map, at 1,150 cal
 We tuned nothing on `hiccups.toml`. In two runs on the even map its six pauses of up to 0.35 s and its disk stalls cost no election, and its crashes one for each leader killed.
 With 12 of 15 disks taking 150 ms a sync, or in the stalls just before that, one second had only 36% served.
 
+### Where the worst seconds go
+
+We ran those faults again on 15 real boxes, once each, and sorted the calls by tenths of a second. A sliding second lacks whatever the waits have grown by, even if no log stands still. A quarter of the calls are wrong passwords, which take two commits and a read.
+
+| | worst second | in the simulator, with right passwords alone and no phones | cause |
+|---|---|---|---|
+| 12 of 15 disks take 150 ms a sync | 36% | 58 to 62% | A key takes 470 ms longer, and a wrong password 930. Answers then come in a burst every 300 ms. The stalls of one site's disks, or of leaders', cost nothing. |
+| two sites paused, world map | 50% | 77 to 94% | The median wait goes from 187 to 346 ms for good. The paused sites' people take about 500 ms more, and wrong passwords wait for the elections. |
+| one hub, even map | not run again | 81 to 83% | The gap is 270 ms, and every trip doubles. |
+
+We found nothing cheap to take out. The first needs [jobs that overlap](two-syncs.md#what-it-gained-and-what-it-costs). The second needs a shorter timeout, and then short pauses would cost elections.
+For the hub, a receiver could send copies as soon as two sites fall silent, and save 80 ms. But that is just what a shortage of CPU looks like. After a death, voters could grant a pre-vote unasked, and save half a round trip. We built neither.
+
 ## Wrong guesses
 
 - **Any box with the longest log will do.** With two sites paused on the world map, São Paulo went first, and needed Singapore's vote. The log stood still for 1.6 s. Hence the preference for a near box.

@@ -77,7 +77,7 @@ With no delay, and with 20 ms more for each sync, none of about 19,800 owed call
 | 5.3 to 6.9 | four logs have seated it, each after a swap of two commits |
 | 7.2 | a third box is wiped, before the fifth log's swap has committed |
 
-So catching up and the swap are now two thirds of it. Such a disk is twenty times slower than a fleet needs.
+So catching up and the swap are now two thirds of it. Such a disk is twenty times slower than a fleet needs. [A start has since become quicker.](a-quicker-start.md)
 
 ## Tests
 
