@@ -291,3 +291,7 @@ These changed the course of every seed. The models passed, and three of the simu
 | the largest takeover, seed 2, in the next run | The set-up wants the leader to hear of nine commits at once, as after a real upgrade. Here it read the acknowledgements of the first entry alone, and took over 4,000 rows | The paused leader now reads its latest frames first. The demand is unchanged |
 
 Three more seeds had failed on trees that were never landed, and were **not traced.** Seed 67 of the resizings left a new box in mid-fetch, as 38 did. Seed 171, and seed 59 with amendments and hostile hosts, could not reopen. Those two pass on the landed trees that we tried, which says nothing of their cause.
+
+## A cell of the two fleets' table raced
+
+On overloaded cores, `change_password` after `enroll park_another_key` left the outdated copy in the new fleet. A library waits 2 s for that fleet, and then leaves the copy for a later call. With that fleet's calls held for 3.2 s, the libraries from before and after the change under test both failed so. The cell now demands the same of any call that took under 2 s, and otherwise that a later status discards the copy.

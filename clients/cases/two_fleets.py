@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -38,6 +39,8 @@ CALLS = {
     "delete": (),
     "generation": (),
 }
+# How long a library waits for the new fleet, once the old one has the account.
+NEW_FLEETS_SAY_S = 2
 # The others go the way of `recover`.
 IN_AN_OUTAGE = ("recover", "enroll", "delete", "generation")
 
@@ -246,12 +249,21 @@ def check(name: Name, phone: Phone | None, row: Row, call: str, trouble: str) ->
             expected = "unknown"
     if phone:
         same(phone.ask("account", json.dumps(app.file), app.name, app.credentials, app.deadline_ms, ""), "ok")
+    began = time.monotonic()
+    if phone:
         got = phone.ask(call, *((app.name, 1, app.credentials) if call == "generation" else CALLS[call]))
     else:
         got = app.ask(call, *CALLS[call])
+    was_slow = time.monotonic() - began >= NEW_FLEETS_SAY_S
     same(got.split()[: len(expected.split())], expected.split())
-    if not trouble:
-        same(f"{name.held_by(name.old)} {name.held_by(name.new)}", row.leaves.get(call, row.leaves["*"]))
+    if trouble:
+        return
+    leaves, in_the_new = row.leaves.get(call, row.leaves["*"]), name.held_by(name.new)
+    # A call that has waited that long may leave an outdated copy for the next to discard.
+    if was_slow and in_the_new == "copy" and leaves.endswith("free"):
+        wait_until(lambda: app.ask("status") and name.held_by(name.new) == "free", "a later call discards the copy")
+        in_the_new = "free"
+    same(f"{name.held_by(name.old)} {in_the_new}", leaves)
 
 
 def main() -> bool:
