@@ -1,7 +1,8 @@
 //! Measures a gateway alone, by datagram on loopback, between phones and boxes that do no cryptography.
 //!
-//! `cargo run --release -p hushvault-gateway --example load -- target/release/hushvault-gateway TRIES HOSTILE`,
-//! with both rates a second. The boxes answer at once, so a try's wait is the gateway's own, and the generator's.
+//! `cargo run --release -p hushvault-gateway --example load -- target/release/hushvault-gateway TRIES HOSTILE COPIES CORES`,
+//! with both rates a second. A near phone sends one copy of a call, and a far one two. The gateway runs on `CORES`, as
+//! `taskset` lists them. The boxes answer at once, so a try's wait is the gateway's own, and the generator's.
 
 use std::io::{Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream, UdpSocket};
@@ -20,7 +21,9 @@ use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::Reply;
 use quinn_udp::{Transmit, UdpSocketState};
 
-const SECONDS: u32 = 8;
+const SECONDS: u32 = 4;
+/// Phones look for replies this often, so that the gateway does not pay for waking them.
+const ROUND: Duration = Duration::from_micros(500);
 const SENDERS: u32 = 3;
 const SECRET: [u8; 32] = [7; 32];
 const GATEWAY: ([u8; 4], u16) = ([127, 200, 0, 1], 7443);
@@ -30,10 +33,14 @@ const OPEN: (u8, usize) = (1, 1649);
 const FINISH: (u8, usize) = (2, 609);
 
 fn main() -> Result<()> {
-    let [_, program, tries, hostile] = &std::env::args().collect::<Vec<_>>()[..] else {
-        anyhow::bail!("give the gateway's path, tries a second, and hostile calls a second");
+    let arguments = Vec::from_iter(std::env::args());
+    let [_, program, tries, hostile, copies, cores] = &arguments[..] else {
+        anyhow::bail!(
+            "give the gateway's path, tries and hostile calls a second, copies and cores"
+        );
     };
-    let (tries, hostile): (u32, u32) = (tries.parse()?, hostile.parse()?);
+    let (tries, hostile, copies): (u32, u32, u8) =
+        (tries.parse()?, hostile.parse()?, copies.parse()?);
     let folder = tempfile::tempdir()?;
     let (path, pass_secrets) = (
         folder.path().join("gateway.toml"),
@@ -59,20 +66,22 @@ fn main() -> Result<()> {
         pass_secrets,
         fleet_file: None,
         site_delay_ms: 0,
-        workers: Some(4),
+        workers: None,
         listen,
         tls: None,
     };
     std::fs::write(&path, config.to_toml()?)?;
-    let mut gateway = Command::new(program).arg("--config").arg(path).spawn()?;
+    let mut gateway = Command::new("taskset");
+    let mut gateway = (gateway.args(["-c", cores, program, "--config"]).arg(path)).spawn()?;
     sleep(Duration::from_secs(1));
+    let cpu_before = cpu_s(&metrics()?)?;
 
     let mut waits: Vec<_> = scope(|threads| {
         for sender in 0..SENDERS {
             threads.spawn(move || attack(sender, hostile / SENDERS));
         }
         let phones: Vec<_> = (0..SENDERS)
-            .map(|sender| threads.spawn(move || phone(sender, tries / SENDERS)))
+            .map(|sender| threads.spawn(move || phone(sender, tries / SENDERS, copies)))
             .collect();
         phones
             .into_iter()
@@ -88,21 +97,22 @@ fn main() -> Result<()> {
         .lines()
         .filter(|line| line.contains("event=") && !line.ends_with(" 0"))
         .for_each(|line| println!("{line}"));
-    let cpu = metrics
-        .lines()
-        .find_map(|line| line.strip_prefix("process_cpu_seconds_total "));
-    let cores = cpu.context("the gateway reports no CPU")?.parse::<f64>()? / f64::from(SECONDS);
+    let cores = (cpu_s(&metrics)? - cpu_before) / f64::from(SECONDS);
+    waits.retain(|wait| *wait != Duration::MAX);
     waits.sort();
-    let lost = waits.iter().filter(|wait| **wait == Duration::MAX).count();
-    let [p50, p99] = [50, 99].map(|percent| {
-        Some(waits[waits.len() * percent / 100]).filter(|wait| *wait != Duration::MAX)
-    });
-    let each = cores * 1e6 / f64::from(tries);
+    let [p50, p99] = [50, 99].map(|percent| waits.get(waits.len() * percent / 100));
+    let served = waits.len() as u32 / SECONDS;
+    let each = cores * 1e6 / f64::from(served);
     println!(
-        "{cores:.2} cores, {each:.1} µs a try; p50 {p50:.1?}, p99 {p99:.1?}; {lost} of {} lost",
-        waits.len()
+        "{served} of {tries} a second, {cores:.2} cores, {each:.1} µs a try; their p50 {p50:.1?}, p99 {p99:.1?}"
     );
     Ok(())
+}
+
+fn cpu_s(metrics: &str) -> Result<f64> {
+    let mut lines = metrics.lines();
+    let cpu = lines.find_map(|line| line.strip_prefix("process_cpu_seconds_total "));
+    Ok(cpu.context("the gateway reports no CPU")?.parse()?)
 }
 
 fn metrics() -> std::io::Result<String> {
@@ -111,19 +121,22 @@ fn metrics() -> std::io::Result<String> {
     std::io::read_to_string(admin)
 }
 
-/// Tries that never retry: an `open` and then a `finish`, each sent twice. Gives their waits.
-fn phone(sender: u32, rate: u32) -> Vec<Duration> {
-    let (port, start) = (Port::new(), Instant::now());
-    let (mut opened, mut waits) = (
-        vec![false; (rate * SECONDS) as usize],
-        vec![Duration::MAX; (rate * SECONDS) as usize],
-    );
+/// Tries that never retry: an `open` and then a `finish`. Gives their waits.
+fn phone(sender: u32, rate: u32, copies: u8) -> Vec<Duration> {
+    let (port, start, count) = (Port::new(), Instant::now(), rate * SECONDS);
+    let mut opened = vec![false; count as usize];
+    let mut waits = vec![Duration::MAX; count as usize];
+    let due = |number: u32| start + Duration::from_secs(number.into()) / rate;
     let send = |number, call| {
-        (0..2).for_each(|_| port.send(number, number * SENDERS + sender, number, call))
+        let person = number * SENDERS + sender;
+        (0..copies).for_each(|_| port.send(person, person, number, call))
     };
-    scope(|threads| {
-        threads.spawn(|| pace(start, rate, |number| send(number, OPEN)));
-        let mut buffer = [0; 2000];
+    let (mut numbers, mut buffer) = ((0..count).peekable(), [0; 2000]);
+    while Instant::now() < due(count + rate / 4) {
+        let now = Instant::now();
+        while let Some(number) = numbers.next_if(|it| due(*it) <= now) {
+            send(number, OPEN);
+        }
         while let Ok(length) = port.0.recv(&mut buffer) {
             let Some((CallId([a, b, c, d, kind, ..]), Reply::Answer(_))) =
                 Reply::decode(&buffer[..length])
@@ -131,17 +144,15 @@ fn phone(sender: u32, rate: u32) -> Vec<Duration> {
                 continue;
             };
             let number = u32::from_be_bytes([a, b, c, d]);
-            let (wait, due) = (
-                &mut waits[number as usize],
-                start + Duration::from_secs(number.into()) / rate,
-            );
+            let wait = &mut waits[number as usize];
             if kind == FINISH.0 {
-                *wait = due.elapsed().min(*wait);
+                *wait = due(number).elapsed().min(*wait);
             } else if !std::mem::replace(&mut opened[number as usize], true) {
                 send(number, FINISH);
             }
         }
-    });
+        sleep(ROUND.saturating_sub(now.elapsed()));
+    }
     waits
 }
 
@@ -177,10 +188,7 @@ impl Port {
         state
             .set_recv_buffer_size((&socket).into(), 4 << 20)
             .unwrap();
-        socket.set_nonblocking(false).unwrap();
-        socket
-            .set_read_timeout(Some(Duration::from_secs(1)))
-            .unwrap();
+        socket.set_nonblocking(true).unwrap();
         Self(socket, state)
     }
 
@@ -195,7 +203,7 @@ impl Port {
         let [a, b, c, d] = number.to_be_bytes();
         let packer = Packer {
             credentials,
-            id: CallId([a, b, c, d, kind, 0, 0, 0]),
+            id: CallId([a, b, c, d, kind, 0, 0, d]),
             only_box: None,
         };
         let (src_ip, destination) = (
