@@ -7,7 +7,7 @@ use std::time::{Instant, SystemTime};
 use hushvault_edge::packet::ReplyExt;
 use tokio::sync::oneshot;
 
-use crate::datagrams::{Ports, ReturnPath};
+use crate::datagrams::{Outgoing, Ports, ReturnPath};
 use crate::passes::{Checked, Passes};
 use crate::policy::{Caller, Delivery, Event, Policy, WayBack};
 use crate::reload::Reloaded;
@@ -70,17 +70,22 @@ impl Hub {
     }
 
     pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {
+        let mut datagrams = Vec::with_capacity(deliveries.len());
         let mut deliveries = deliveries.into_iter().peekable();
         while let Some(delivery) = deliveries.next() {
             let bytes = delivery.reply.encode_with_wait(delivery.id, delivery.wait);
-            let twin = deliveries.next_if(|next| are_twins(&delivery, next));
+            let is_twice = (deliveries.next_if(|next| are_twins(&delivery, next))).is_some();
             match delivery.way {
-                Way::Datagram(path) if twin.is_some() => self.ports.send_twice(path, bytes),
-                Way::Datagram(path) => self.ports.send(path, &bytes),
+                Way::Datagram(path) => datagrams.push(Outgoing {
+                    path,
+                    bytes,
+                    is_twice,
+                }),
                 // The phone may have gone.
                 Way::Request(request) => drop(request.send(bytes)),
             }
         }
+        self.ports.send(&datagrams);
     }
 
     pub fn wake_pump(&self) {

@@ -1,6 +1,8 @@
 //! The datagram port: several sockets on one address, read in batches.
 
 #[cfg(target_os = "linux")]
+mod many;
+#[cfg(target_os = "linux")]
 mod sorting;
 
 use std::io::{self, IoSliceMut};
@@ -23,8 +25,9 @@ use crate::xdp::Xdp;
 const KERNEL_BUFFER: usize = 16 << 20;
 /// For the spare inbox. It holds some hundreds, so that few of them grow stale and are read for nothing.
 const SPARE_BUFFER: usize = 384 << 10;
-/// The kernel may join the datagrams of one sender, up to this size.
-const JOINED: usize = 1 << 16;
+/// The kernel may join the datagrams of one sender, up to 64 KiB. The rest spreads a batch over the processor's cache.
+const JOINED: usize = (1 << 16) + 1344;
+const SENT_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct ReturnPath {
@@ -32,6 +35,13 @@ pub struct ReturnPath {
     phone: SocketAddr,
     /// A NAT lets a reply in only from the address that was asked, and a host may have several.
     asked: Option<IpAddr>,
+}
+
+pub struct Outgoing {
+    pub path: ReturnPath,
+    pub bytes: Vec<u8>,
+    /// Both go in one pass through the kernel, if the network card can split them.
+    pub is_twice: bool,
 }
 
 /// Empty if the gateway takes no datagrams.
@@ -57,6 +67,8 @@ impl Port {
         socket.set_recv_buffer_size(buffer)?;
         socket.set_send_buffer_size(KERNEL_BUFFER)?;
         let state = UdpSocketState::new((&socket).into())?;
+        #[cfg(target_os = "linux")]
+        ask_for_less(&socket, address)?;
         socket.bind(&address.into())?;
         Ok(Self {
             socket: socket.into(),
@@ -64,6 +76,48 @@ impl Port {
             is_unread: false.into(),
         })
     }
+
+    fn can_split(&self) -> bool {
+        self.state.max_gso_segments() > 1
+    }
+
+    /// A failure here teaches `state` that the card cannot split.
+    fn send_alone(&self, datagram: &Outgoing) {
+        let Outgoing { path, bytes, .. } = datagram;
+        let send = |contents, segment_size| {
+            let transmit = Transmit {
+                destination: path.phone,
+                ecn: None,
+                contents,
+                segment_size,
+                src_ip: path.asked,
+            };
+            self.state
+                .try_send((&self.socket).into(), &transmit)
+                .is_ok()
+        };
+        let copies = bytes.repeat(1 + usize::from(datagram.is_twice));
+        if !(datagram.is_twice && self.can_split() && send(&copies, Some(bytes.len()))) {
+            (copies.chunks(bytes.len())).for_each(|one| _ = send(one, None));
+        }
+    }
+}
+
+/// Each thing that the system tells of a datagram costs time. We need no congestion marks, and no address that we know.
+#[cfg(target_os = "linux")]
+fn ask_for_less(socket: &socket2::Socket, address: SocketAddr) -> io::Result<()> {
+    use libc::{IP_PKTINFO, IP_RECVTOS, IPPROTO_IP, IPPROTO_IPV6};
+    let turn_off = |level, name| crate::socket_option::set(socket, level, name, &0i32);
+    let (level, marks, asked) = match address {
+        SocketAddr::V4(_) => (IPPROTO_IP, IP_RECVTOS, IP_PKTINFO),
+        SocketAddr::V6(_) => (IPPROTO_IPV6, libc::IPV6_RECVTCLASS, libc::IPV6_RECVPKTINFO),
+    };
+    turn_off(IPPROTO_IP, IP_RECVTOS)?;
+    turn_off(level, marks)?;
+    if !address.ip().to_canonical().is_unspecified() {
+        turn_off(level, asked)?;
+    }
+    Ok(())
 }
 
 impl Ports {
@@ -109,34 +163,22 @@ impl Ports {
     }
 
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
-    pub fn send(&self, path: ReturnPath, contents: &[u8]) {
-        let _ = self.transmit(path, contents, None);
-    }
-
-    /// Two datagrams in one pass through the kernel, if the network card can split them.
-    pub fn send_twice(&self, path: ReturnPath, mut contents: Vec<u8>) {
-        let (length, Port { state, .. }) = (contents.len(), &self.sockets[path.socket]);
-        contents.extend_from_within(..);
-        if state.max_gso_segments() < 2 || self.transmit(path, &contents, Some(length)).is_err() {
-            (contents.chunks(length)).for_each(|one| self.send(path, one));
+    pub fn send(&self, datagrams: &[Outgoing]) {
+        for mut rest in datagrams.chunks(SENT_AT_ONCE) {
+            while let Some(first) = rest.first() {
+                // They all have the same address.
+                let port = &self.sockets[first.path.socket];
+                #[cfg(target_os = "linux")]
+                if (port.can_split() || !first.is_twice)
+                    && let Ok(sent @ 1..) = many::send(&port.socket, rest)
+                {
+                    rest = &rest[sent..];
+                    continue;
+                }
+                port.send_alone(first);
+                rest = &rest[1..];
+            }
         }
-    }
-
-    fn transmit(
-        &self,
-        path: ReturnPath,
-        contents: &[u8],
-        segment_size: Option<usize>,
-    ) -> io::Result<()> {
-        let Port { socket, state, .. } = &self.sockets[path.socket];
-        let transmit = Transmit {
-            destination: path.phone,
-            ecn: None,
-            contents,
-            segment_size,
-            src_ip: path.asked,
-        };
-        state.try_send(socket.into(), &transmit)
     }
 }
 
@@ -298,24 +340,41 @@ mod tests {
     }
 
     #[test]
-    fn a_reply_that_is_sent_twice_arrives_as_two_datagrams() {
-        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
-        let (ports, phone) = (
-            Ports::bind(loopback, 1, None).unwrap(),
-            UdpSocket::bind(loopback).unwrap(),
-        );
-        (phone.set_read_timeout(Some(Duration::from_secs(10)))).unwrap();
-        let path = ReturnPath {
-            socket: 0,
-            phone: phone.local_addr().unwrap(),
-            asked: None,
-        };
-        ports.send_twice(path, b"answer".into());
-        ports.send(path, b"end");
-        for expected in ["answer", "answer", "end"] {
-            let mut room = [0; 64];
-            let length = phone.recv(&mut room).unwrap();
-            assert_eq!(&room[..length], expected.as_bytes());
+    fn replies_arrive_in_order_from_the_address_that_was_asked_though_one_cannot_be_sent() {
+        let mut cases = vec![("127.0.0.1:0", "127.0.0.1", None, "127.0.0.1")];
+        if cfg!(target_os = "linux") {
+            cases.push(("0.0.0.0:0", "127.0.0.1", Some("127.0.0.9"), "127.0.0.9"));
+        }
+        if cfg!(target_os = "linux") && UdpSocket::bind("[::1]:0").is_ok() {
+            let asked = Some("::ffff:127.0.0.9");
+            cases.push(("[::]:0", "::ffff:127.0.0.1", asked, "127.0.0.9"));
+        }
+        for (listen, to, asked, from) in cases {
+            let ports = Ports::bind(listen.parse().unwrap(), 1, None).unwrap();
+            let phone = UdpSocket::bind("127.0.0.1:0").unwrap();
+            (phone.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
+            let reply = |text: &str, is_twice, port| Outgoing {
+                path: ReturnPath {
+                    socket: 0,
+                    phone: SocketAddr::new(to.parse().unwrap(), port),
+                    asked: asked.map(|it| it.parse().unwrap()),
+                },
+                bytes: text.into(),
+                is_twice,
+            };
+            let port = phone.local_addr().unwrap().port();
+            ports.send(&[
+                reply("first", false, port),
+                reply("answer", true, port),
+                reply("to no port", false, 0),
+                reply("end", false, port),
+            ]);
+            for expected in ["first", "answer", "answer", "end"] {
+                let mut room = [0; 64];
+                let (length, sender) = phone.recv_from(&mut room).unwrap();
+                assert_eq!(&room[..length], expected.as_bytes());
+                assert_eq!(sender.ip().to_string(), from);
+            }
         }
     }
 }
