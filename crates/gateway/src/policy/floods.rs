@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use hushvault_edge::packet::{LONG_WAIT, Label};
 use hushvault_protocol::wire::{Hint, Reply};
 
+use super::tables::Key;
 use super::tuning::*;
 use super::{Caller, Delivery, Event, Policy, WayBack};
 
@@ -57,25 +58,25 @@ impl<W: WayBack> Policy<W> {
         while let Some((_, delivery)) = self.held_replies.pop_front_if(|(due, _)| *due <= now) {
             self.deliveries.push(delivery);
         }
-        while let Some((_, label)) = self.held_calls.pop_front_if(|(due, _)| *due <= now) {
-            self.release_call(&label, now);
+        while let Some((_, key)) = self.held_calls.pop_front_if(|(due, _)| *due <= now) {
+            self.release_call(&key, now);
         }
         self.work_gate(now);
     }
 
     /// The first passes from a port look like a phone's. By now the flood's ports have shown more.
-    fn release_call(&mut self, label: &Label, now: Instant) {
-        let Some(call) = self.under_way.get(label).filter(|it| it.tried.is_empty()) else {
+    fn release_call(&mut self, key: &Key, now: Instant) {
+        let Some(call) = self.under_way.get(key).filter(|it| it.tried.is_empty()) else {
             return;
         };
         // One copy from a port of its own is enough, or an eavesdropper's could sink the call.
         let mut sources = call.callers.iter().map(|caller| caller.source);
         if sources.all(|source| self.suspects.is_crowded(source, now)) {
-            self.suspects.refuse(label, now);
+            self.suspects.refuse(key, now);
             self.counts.add(Event::SuspectRefused);
-            let callers = self.take(label).into_iter().flat_map(|call| call.callers);
-            return self.refuse_cheaply(callers, label.id, Hint::Overload, now);
+            let callers = self.take(key).into_iter().flat_map(|call| call.callers);
+            return self.refuse_cheaply(callers, key.id, Hint::Overload, now);
         }
-        self.enter_gate(label, now);
+        self.enter_gate(key, now);
     }
 }

@@ -6,15 +6,15 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::Label;
 use hushvault_link::Freshness;
 use hushvault_link::queue::{Queue, Rank};
 
+use super::tables::Key;
 use super::tuning::*;
 
 pub struct Gate {
     epoch: Instant,
-    waiting: Queue<Label>,
+    waiting: Queue<Key>,
     inside: u32,
     window: f64,
     narrow_until: Instant,
@@ -42,30 +42,30 @@ impl Gate {
     }
 
     /// Says whether the call may go on at once. Otherwise it waits.
-    pub fn enter(&mut self, label: Label, rank: Rank, freshness: Freshness, now: Instant) -> bool {
+    pub fn enter(&mut self, key: Key, rank: Rank, freshness: Freshness, now: Instant) -> bool {
         let is_free = self.waiting.is_empty() && self.has_room(now);
         match is_free {
             true => self.inside += 1,
-            false => self.waiting.push(now - self.epoch, rank, freshness, label),
+            false => self.waiting.push(now - self.epoch, rank, freshness, key),
         }
         is_free
     }
 
     /// A call that may go on now.
-    pub fn pop(&mut self, now: Instant) -> Option<Label> {
+    pub fn pop(&mut self, now: Instant) -> Option<Key> {
         if self.waiting.is_empty() || !self.has_room(now) {
             return None;
         }
-        let (_, label) = self.waiting.pop(now - self.epoch, |_| true)?;
+        let (_, key) = self.waiting.pop(now - self.epoch, |_| true)?;
         self.inside += 1;
-        Some(label)
+        Some(key)
     }
 
     /// A call that must be refused.
-    pub fn pop_overdue(&mut self, now: Instant) -> Option<Label> {
-        let (_, label) = self.waiting.pop_overdue(now - self.epoch)?;
+    pub fn pop_overdue(&mut self, now: Instant) -> Option<Key> {
+        let (_, key) = self.waiting.pop_overdue(now - self.epoch)?;
         self.refused += 1.0;
-        Some(label)
+        Some(key)
     }
 
     /// A call that was let through has ended, in whatever way.

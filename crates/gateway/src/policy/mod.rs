@@ -17,16 +17,17 @@ mod tables;
 mod tests;
 pub mod tuning;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, Label, MAX_PIECES, Packet};
+use hushvault_edge::packet::{CallId, MAX_PIECES, Packet};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Freshness, Report, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
 use hushvault_protocol::wire::{Hint, Reply};
 use prometheus_client::metrics::histogram::Histogram;
+use rustc_hash::FxHashMap;
 use tinyvec::ArrayVec;
 
 pub use self::budget::Budget;
@@ -38,7 +39,7 @@ pub use self::lag::Lag;
 use self::routing::Boxes;
 pub use self::routing::Seat;
 use self::suspects::{Standing, Suspects};
-use self::tables::Expiring;
+use self::tables::{Expiring, Key};
 use self::tuning::*;
 use crate::passes::Checked;
 
@@ -127,12 +128,12 @@ pub struct Policy<W> {
     /// Those that have just stopped serving. The calls left there end once the other boxes have been heard too.
     withdrawn: BTreeSet<Seat>,
     suspects: Suspects,
-    incomplete: Expiring<Label, Incomplete<W>>,
-    under_way: HashMap<Label, UnderWay<W>>,
-    labels: HashMap<u64, Label>,
-    answers: Expiring<Label, Box<SealedAnswer>>,
+    incomplete: Expiring<Incomplete<W>>,
+    under_way: FxHashMap<Key, UnderWay<W>>,
+    keys: FxHashMap<u64, Key>,
+    answers: Expiring<SealedAnswer>,
     /// Calls under way that no box has yet, and replies to probes, each with the time at which it is due.
-    held_calls: VecDeque<(Instant, Label)>,
+    held_calls: VecDeque<(Instant, Key)>,
     held_replies: VecDeque<(Instant, Delivery<W>)>,
     strained_until: Instant,
     shedding_until: Instant,
@@ -157,8 +158,8 @@ impl<W: WayBack> Policy<W> {
             withdrawn: BTreeSet::new(),
             suspects: Suspects::new(seed, now),
             incomplete: Expiring::new(PIECES_KEPT, MAX_INCOMPLETE),
-            under_way: HashMap::new(),
-            labels: HashMap::new(),
+            under_way: FxHashMap::default(),
+            keys: FxHashMap::default(),
             answers: Expiring::new(ANSWER_KEPT, MAX_ANSWERS),
             held_calls: VecDeque::new(),
             held_replies: VecDeque::new(),
@@ -210,10 +211,7 @@ impl<W: WayBack> Policy<W> {
                 self.counts.add(Event::Probe);
                 self.answer_probe(label, caller, now);
             }
-            Checked::Surplus(Packet { label, .. })
-                if self.under_way.contains_key(&label)
-                    || self.answers.get_mut(&label).is_some() =>
-            {
+            Checked::Surplus(Packet { label, .. }) if self.knows(self.suspects.key(label)) => {
                 self.counts.add(Event::Copy)
             }
             Checked::Piece(packet) | Checked::Surplus(packet) => {
@@ -273,48 +271,52 @@ impl<W: WayBack> Policy<W> {
         }
     }
 
+    fn knows(&mut self, key: Key) -> bool {
+        self.under_way.contains_key(&key) || self.answers.get_mut(&key).is_some()
+    }
+
     fn receive_piece(&mut self, packet: &Packet, caller: Caller<W>, now: Instant) {
-        let (label, source) = (packet.label, caller.source);
+        let (key, source) = (self.suspects.key(packet.label), caller.source);
         // The last piece stands for its copy, so a copy earns one reply however many pieces it has.
         let caller = (packet.index + 1 == packet.count).then_some(caller);
-        if let Some(call) = self.under_way.get_mut(&label) {
+        if let Some(call) = self.under_way.get_mut(&key) {
             self.counts.add(Event::Copy);
             let Some(caller) = caller else { return };
             let from_there = call.callers.iter().filter(|it| it.source == source);
             let from_there = from_there.count();
             let is_repeat = caller.is_datagram() && from_there >= ANSWERS_TO_A_SOURCE;
             if is_repeat || call.callers.len() >= MAX_COPIES {
-                return self.deliver([caller], label.id, &Reply::Hint(Hint::Working));
+                return self.deliver([caller], key.id, &Reply::Hint(Hint::Working));
             }
             // The first copy of a `finish` was acknowledged. To say it again is not worth refusing somebody.
             if !(call.is_finish && from_there > 0 && now < self.shedding_until) {
-                self.deliveries.extend(caller.acknowledgement(label.id));
+                self.deliveries.extend(caller.acknowledgement(key.id));
             }
             return call.callers.push(caller);
         }
-        if let Some(answer) = self.answers.get_mut(&label) {
+        if let Some(answer) = self.answers.get_mut(&key) {
             self.counts.add(Event::Copy);
-            let reply = Reply::Answer(answer.clone());
-            return self.deliver(caller, label.id, &reply);
+            let reply = Reply::Answer(Box::new(*answer));
+            return self.deliver(caller, key.id, &reply);
         }
-        if let Some(call) = self.incomplete.get_mut(&label) {
+        if let Some(call) = self.incomplete.get_mut(&key) {
             // A whole packet always completes the call, so a request is never left without a reply.
             call.callers.truncate(MAX_COPIES - 1);
             call.callers.extend(caller);
             if call.add(packet) {
-                let call = self.incomplete.remove(&label).expect("it was just there");
-                self.forward(label, call, now);
+                let call = self.incomplete.remove(&key).expect("it was just there");
+                self.forward(key, call, now);
             }
             return;
         }
         // Before the pass is charged, so that retrying through an outage costs nothing.
-        let room = match self.choose(label.only_box, now) {
+        let room = match self.choose(key.only_box, now) {
             Ok(seat) => self.boxes.room(seat).unwrap_or(Room::Full),
-            Err(hint) => return self.end_with_hint(caller, label.id, hint),
+            Err(hint) => return self.end_with_hint(caller, key.id, hint),
         };
-        let Some(standing) = self.suspects.admit(&label, source, room, now) else {
+        let Some(standing) = self.suspects.admit(&key, source, room, now) else {
             self.counts.add(Event::SuspectRefused);
-            return self.refuse_cheaply(caller, label.id, Hint::Overload, now);
+            return self.refuse_cheaply(caller, key.id, Hint::Overload, now);
         };
         let callers = Vec::from_iter(caller);
         let mut call = Incomplete {
@@ -325,46 +327,49 @@ impl<W: WayBack> Policy<W> {
             callers,
         };
         if call.add(packet) {
-            self.forward(label, call, now)
+            self.forward(key, call, now)
         } else {
-            self.incomplete.insert(label, call, now)
+            self.incomplete.insert(key, call, now)
         }
     }
 
-    fn forward(&mut self, label: Label, call: Incomplete<W>, now: Instant) {
+    fn forward(&mut self, key: Key, call: Incomplete<W>, now: Instant) {
         let Incomplete {
-            pieces,
+            mut pieces,
+            count,
             has_returned,
             standing,
             callers,
             ..
         } = call;
-        let bytes = pieces.concat();
-        let Some(envelope) = Envelope::of(&bytes) else {
-            self.suspects
-                .blame(label.pass, standing, Blame::Sender, now);
-            return self.end_with_hint(callers, label.id, Hint::Unreadable);
+        let bytes = match count {
+            1 => std::mem::take(&mut pieces[0]),
+            _ => pieces.concat(),
         };
-        if let Err(hint) = self.choose(label.only_box, now) {
-            return self.end_with_hint(callers, label.id, hint);
+        let Some(envelope) = Envelope::of(&bytes) else {
+            self.suspects.blame(key.pass, standing, Blame::Sender, now);
+            return self.end_with_hint(callers, key.id, Hint::Unreadable);
+        };
+        if let Err(hint) = self.choose(key.only_box, now) {
+            return self.end_with_hint(callers, key.id, hint);
         }
         let is_finish = matches!(envelope, Envelope::Finish(_));
         // The libraries of release 0.1.0 do not say that they return.
-        let has_returned = !is_finish
-            && (has_returned || (!standing.fresh && self.suspects.was_shed(&label, now)));
+        let has_returned =
+            !is_finish && (has_returned || (!standing.fresh && self.suspects.was_shed(&key, now)));
         let report = Report {
-            pass: label.pass.name(),
+            pass: key.pass.name(),
             freshness: Freshness {
-                date: label.pass.expiry_unix_s(),
+                date: key.pass.expiry_unix_s(),
                 calls: standing.calls,
             },
             is_suspect: standing.suspect,
-            is_deferred: has_returned || label.only_box.is_some(),
+            is_deferred: has_returned || key.only_box.is_some(),
         };
         let rank = report.rank(&envelope);
         // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
         if is_finish {
-            let first = callers.first().and_then(|it| it.acknowledgement(label.id));
+            let first = callers.first().and_then(|it| it.acknowledgement(key.id));
             self.deliveries.extend(first);
         }
         // A call is held only once, so an eavesdropper cannot keep it from the boxes.
@@ -372,9 +377,9 @@ impl<W: WayBack> Policy<W> {
             !is_finish && standing.fresh && self.suspects.may_prove_crowded(&callers, now);
         self.next_number += 1;
         let (number, tried) = (self.next_number, ArrayVec::new());
-        self.labels.insert(number, label);
+        self.keys.insert(number, key);
         self.under_way.insert(
-            label,
+            key,
             UnderWay {
                 number,
                 bytes,
@@ -389,38 +394,38 @@ impl<W: WayBack> Policy<W> {
             },
         );
         if is_held {
-            self.held_calls.push_back((now + BUSY_TICK, label));
+            self.held_calls.push_back((now + BUSY_TICK, key));
         } else {
-            self.enter_gate(&label, now);
+            self.enter_gate(&key, now);
         }
     }
 
-    fn enter_gate(&mut self, label: &Label, now: Instant) {
-        let UnderWay { rank, report, .. } = self.under_way[label];
-        if rank == Rank::Finishing || self.gate.enter(*label, rank, report.freshness, now) {
-            self.send_first(label, now);
+    fn enter_gate(&mut self, key: &Key, now: Instant) {
+        let UnderWay { rank, report, .. } = self.under_way[key];
+        if rank == Rank::Finishing || self.gate.enter(*key, rank, report.freshness, now) {
+            self.send_first(key, now);
         }
     }
 
     /// Sends on the calls that the gate has room for, and refuses those that have waited too long.
     fn work_gate(&mut self, now: Instant) {
-        while let Some(label) = self.gate.pop(now) {
-            self.send_first(&label, now);
+        while let Some(key) = self.gate.pop(now) {
+            self.send_first(&key, now);
         }
-        while let Some(label) = self.gate.pop_overdue(now) {
-            self.suspects.shed(&label, now);
-            self.end(&label, Reply::Hint(Hint::Overload), now);
+        while let Some(key) = self.gate.pop_overdue(now) {
+            self.suspects.shed(&key, now);
+            self.end(&key, Reply::Hint(Hint::Overload), now);
         }
     }
 
-    fn send_first(&mut self, label: &Label, now: Instant) {
-        let call = self.under_way.get_mut(label);
+    fn send_first(&mut self, key: &Key, now: Instant) {
+        let call = self.under_way.get_mut(key);
         let call = call.expect("a call that no box has had ends only at the gate");
         call.is_inside = call.rank != Rank::Finishing;
         let (is_suspect, rank) = (call.standing.suspect, call.rank);
-        let seat = match self.boxes.choose(label.only_box, rank, now) {
+        let seat = match self.boxes.choose(key.only_box, rank, now) {
             Ok(seat) => seat,
-            Err(hint) => return self.end(label, Reply::Hint(hint), now),
+            Err(hint) => return self.end(key, Reply::Hint(hint), now),
         };
         self.counts.add(if is_suspect {
             Event::ForwardedSuspect
@@ -430,24 +435,24 @@ impl<W: WayBack> Policy<W> {
         self.retries.earn(RETRY_SHARE);
         self.connections.earn(CONNECTION_SHARE);
         self.boxes.count_call(rank);
-        let seat = self.counter_or(label, seat, false, now);
+        let seat = self.counter_or(key, seat, false, now);
         // An `open` that will not be answered in a moment is acknowledged, or its phone would turn to HTTPS and hedge.
         let is_quick = self.boxes.is_near(seat)
             && self.boxes.room(seat) == Some(Room::Everyone)
             && !self.gate.is_narrow(now);
-        let call = &self.under_way[label];
+        let call = &self.under_way[key];
         if !is_quick && !call.is_finish && !is_suspect {
             let first = call.callers.first();
-            (self.deliveries).extend(first.and_then(|it| it.acknowledgement(label.id)));
+            (self.deliveries).extend(first.and_then(|it| it.acknowledgement(key.id)));
         }
-        self.send(label, seat, now);
+        self.send(key, seat, now);
     }
 
     /// Calls that meet at one box cost less. So a call goes to a box that counts its pass only if it has been shed, or
     /// if even the cheapest is full.
-    fn counter_or(&self, label: &Label, cheapest: Seat, was_shed: bool, now: Instant) -> Seat {
+    fn counter_or(&self, key: &Key, cheapest: Seat, was_shed: bool, now: Instant) -> Seat {
         let is_full = matches!(self.boxes.room(cheapest), Some(Room::Crowded | Room::Full));
-        if label.only_box.is_some() || !(was_shed || is_full) {
+        if key.only_box.is_some() || !(was_shed || is_full) {
             return cheapest;
         }
         let UnderWay {
@@ -455,7 +460,7 @@ impl<W: WayBack> Policy<W> {
             tried,
             rank,
             ..
-        } = &self.under_way[label];
+        } = &self.under_way[key];
         (self.boxes.counter(report.pass, tried, *rank, now)).unwrap_or(cheapest)
     }
 
@@ -469,13 +474,13 @@ impl<W: WayBack> Policy<W> {
         self.boxes.choose(only_box, Rank::Opening, now)
     }
 
-    fn send(&mut self, label: &Label, seat: Seat, now: Instant) {
+    fn send(&mut self, key: &Key, seat: Seat, now: Instant) {
         if !self.boxes.is_near(seat) {
             self.counts.add(Event::ForwardedFar);
         }
         let call = self
             .under_way
-            .get_mut(label)
+            .get_mut(key)
             .expect("only calls under way are sent");
         let health = self
             .boxes

@@ -4,13 +4,13 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, LONG_WAIT, Label};
+use hushvault_edge::packet::{CallId, LONG_WAIT};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Room, ToGateway};
 use hushvault_protocol::wire::{Hint, Reply};
 
 use super::health::Health;
-use super::tables::shrink;
+use super::tables::{Key, shrink};
 use super::tuning::*;
 use super::{Caller, Event, Policy, Seat, UnderWay, WayBack};
 
@@ -87,13 +87,13 @@ impl<W: WayBack> Policy<W> {
                 .under_way
                 .iter()
                 .filter(|(_, call)| now - call.since >= GIVE_UP && !call.tried.is_empty());
-            for label in Vec::from_iter(overdue.map(|(label, _)| *label)) {
-                self.end(&label, Reply::Hint(Hint::GaveUp), now);
+            for key in Vec::from_iter(overdue.map(|(key, _)| *key)) {
+                self.end(&key, Reply::Hint(Hint::GaveUp), now);
             }
             self.incomplete.shrink();
             self.answers.shrink();
             shrink(&mut self.under_way);
-            shrink(&mut self.labels);
+            shrink(&mut self.keys);
             self.held_replies.shrink_to(4 * self.held_replies.len());
         }
         let is_dead = |seat: &Seat| {
@@ -105,13 +105,13 @@ impl<W: WayBack> Policy<W> {
     }
 
     fn hear_reply(&mut self, seat: Seat, number: u64, reply: Reply, blame: Blame, now: Instant) {
-        let Some(&label) = self.labels.get(&number) else {
+        let Some(&key) = self.keys.get(&number) else {
             return;
         };
-        let call = &self.under_way[&label];
+        let call = &self.under_way[&key];
         let flagged = blame != Blame::Nobody;
-        self.suspects.blame(label.pass, call.standing, blame, now);
-        let is_gated = call.is_inside && label.only_box.is_none();
+        self.suspects.blame(key.pass, call.standing, blame, now);
+        let is_gated = call.is_inside && key.only_box.is_none();
         if is_gated && matches!(reply, Reply::Answer(_)) {
             self.gate.note_answer();
         }
@@ -120,21 +120,21 @@ impl<W: WayBack> Policy<W> {
             // The call has already moved on from this box.
             Reply::Hint(_) if call.tried.last() != Some(&seat) => false,
             Reply::Hint(Hint::Overload) if call.standing.suspect || flagged => {
-                self.suspects.refuse(&label, now);
+                self.suspects.refuse(&key, now);
                 true
             }
             Reply::Hint(Hint::Overload) => {
-                self.suspects.shed(&label, now);
-                let is_final = !self.resend(&label, true, now);
+                self.suspects.shed(&key, now);
+                let is_final = !self.resend(&key, true, now);
                 if is_final && is_gated {
                     self.gate.note_refusal(now);
                 }
                 is_final
             }
-            Reply::Hint(_) => !self.resend(&label, false, now),
+            Reply::Hint(_) => !self.resend(&key, false, now),
         };
         if is_final {
-            self.end(&label, reply, now);
+            self.end(&key, reply, now);
         }
     }
 
@@ -144,25 +144,25 @@ impl<W: WayBack> Policy<W> {
             .under_way
             .iter()
             .filter(|(_, call)| call.tried.last() == Some(&seat));
-        for label in Vec::from_iter(waiting.map(|(label, _)| *label)) {
-            if !self.resend(&label, false, now)
+        for key in Vec::from_iter(waiting.map(|(key, _)| *key)) {
+            if !self.resend(&key, false, now)
                 && let Some(hint) = otherwise
             {
-                self.end(&label, Reply::Hint(hint), now);
+                self.end(&key, Reply::Hint(hint), now);
             }
         }
     }
 
     /// Says whether another box has got the call.
-    fn resend(&mut self, label: &Label, was_shed: bool, now: Instant) -> bool {
-        let UnderWay { tried, rank, .. } = self.under_way[label];
-        if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
+    fn resend(&mut self, key: &Key, was_shed: bool, now: Instant) -> bool {
+        let UnderWay { tried, rank, .. } = self.under_way[key];
+        if key.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
             return false;
         }
         let Ok(seat) = self.boxes.cheapest(&tried, rank, now) else {
             return false;
         };
-        let seat = self.counter_or(label, seat, was_shed, now);
+        let seat = self.counter_or(key, seat, was_shed, now);
         // Only a `finish` is worth a place in a second queue.
         let has_room = rank == Rank::Opening && self.boxes.has_room(seat);
         if was_shed && !has_room && rank != Rank::Finishing {
@@ -173,51 +173,51 @@ impl<W: WayBack> Policy<W> {
             return false;
         }
         self.counts.add(Event::Resent);
-        self.send(label, seat, now);
+        self.send(key, seat, now);
         true
     }
 
     /// Whether another box seems to have a majority, unless too many have told this call that they lack one.
-    fn others_serve(&mut self, label: &Label, call: &UnderWay<W>, now: Instant) -> bool {
+    fn others_serve(&mut self, key: &Key, call: &UnderWay<W>, now: Instant) -> bool {
         let except = match &call.tried[..] {
-            [.., last] if self.suspects.was_shed(label, now) => &[*last],
+            [.., last] if self.suspects.was_shed(key, now) => &[*last],
             tried if tried.len() == MAX_BOXES_TRIED => return false,
             tried => tried,
         };
-        label.only_box.is_none() && self.boxes.cheapest(except, call.rank, now).is_ok()
+        key.only_box.is_none() && self.boxes.cheapest(except, call.rank, now).is_ok()
     }
 
-    pub(super) fn take(&mut self, label: &Label) -> Option<UnderWay<W>> {
-        let call = self.under_way.remove(label)?;
-        self.labels.remove(&call.number);
+    pub(super) fn take(&mut self, key: &Key) -> Option<UnderWay<W>> {
+        let call = self.under_way.remove(key)?;
+        self.keys.remove(&call.number);
         if call.is_inside {
             self.gate.leave();
         }
         Some(call)
     }
 
-    pub(super) fn end(&mut self, label: &Label, reply: Reply, now: Instant) {
-        let Some(call) = self.take(label) else {
+    pub(super) fn end(&mut self, key: &Key, reply: Reply, now: Instant) {
+        let Some(call) = self.take(key) else {
             return;
         };
         self.call_seconds.observe((now - call.since).as_secs_f64());
         let (is_finish, earlier) = (call.is_finish, self.deliveries.len());
         match reply {
             // That was one box's word, and the others had no time for the call, or were not asked.
-            Reply::Hint(Hint::NoMajority) if self.others_serve(label, &call, now) => {
-                self.end_with_hint(call.callers, label.id, Hint::Overload)
+            Reply::Hint(Hint::NoMajority) if self.others_serve(key, &call, now) => {
+                self.end_with_hint(call.callers, key.id, Hint::Overload)
             }
             // A box says this whenever it does not serve, whatever the cause.
             Reply::Hint(Hint::NoMajority) => {
                 let hint = self.boxes.why_not(Some(Room::NoMajority), now);
-                self.end_with_hint(call.callers, label.id, hint)
+                self.end_with_hint(call.callers, key.id, hint)
             }
             // A hint is not kept: the next copy of the call may fare better.
-            Reply::Hint(hint) => self.end_with_hint(call.callers, label.id, hint),
+            Reply::Hint(hint) => self.end_with_hint(call.callers, key.id, hint),
             Reply::Answer(ref answer) => {
                 self.counts.add(Event::Answered);
-                self.answers.insert(*label, answer.clone(), now);
-                self.deliver(call.callers, label.id, &reply);
+                self.answers.insert(*key, **answer, now);
+                self.deliver(call.callers, key.id, &reply);
             }
         }
         // Opens set the wait. A `finish` goes before them when it returns, and ends `unknown` if it has no time left to.

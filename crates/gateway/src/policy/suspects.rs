@@ -12,7 +12,7 @@ use hushvault_edge::pass::Pass;
 use hushvault_link::{Blame, Room};
 
 use super::budget::Budget;
-use super::tables::{Forgetful, fingerprint};
+use super::tables::{Forgetful, Key, fingerprint};
 use super::tuning::*;
 use super::{Caller, Source};
 
@@ -90,15 +90,20 @@ impl Suspects {
         self.refused.touch_every_page();
     }
 
+    pub fn key(&self, label: Label) -> Key {
+        let hash = self.hash(label);
+        Key { hash, label }
+    }
+
     /// `None` if the call is refused. `room` is that of the box that would get it.
     pub fn admit(
         &mut self,
-        label: &Label,
+        key: &Key,
         source: Source,
         room: Room,
         now: Instant,
     ) -> Option<Standing> {
-        let (pass, call) = (self.hash(label.pass), self.hash(label));
+        let (pass, call) = (self.hash(key.pass), key.hash);
         let crowded = self.note_pass(source, pass, now);
         let (standing, blamed, used_much) = self.passes.update(pass, now, |[low, high, marked]| {
             let (word, bit) = (
@@ -148,7 +153,7 @@ impl Suspects {
                     ..standing
                 });
             }
-            _ => self.refuse(label, now),
+            _ => self.refuse(key, now),
         }
         None
     }
@@ -164,20 +169,22 @@ impl Suspects {
     }
 
     /// Notes the refusal of a suspect, here or by a box, so that its retry counts as patient.
-    pub fn refuse(&mut self, label: &Label, now: Instant) {
-        self.refused.put(self.hash(label), [], now);
+    pub fn refuse(&mut self, key: &Key, now: Instant) {
+        self.refused.put(key.hash, [], now);
         self.flooded_until = now + QUIET_PERIOD;
         self.rationed_until = now + RATION_PERIOD;
     }
 
     /// Notes that boxes had no time for a call with nothing against it. The key is not that of a refused suspect,
     /// which an eavesdropper could make of any call.
-    pub fn shed(&mut self, label: &Label, now: Instant) {
-        self.refused.put(self.hash((label, "shed")), [], now);
+    pub fn shed(&mut self, key: &Key, now: Instant) {
+        self.refused.put(self.hash((key.label, "shed")), [], now);
     }
 
-    pub fn was_shed(&mut self, label: &Label, now: Instant) -> bool {
-        self.refused.get(self.hash((label, "shed")), now).is_some()
+    pub fn was_shed(&mut self, key: &Key, now: Instant) -> bool {
+        self.refused
+            .get(self.hash((key.label, "shed")), now)
+            .is_some()
     }
 
     /// Whether a call is worth holding for a moment, to see what else comes from its port.

@@ -1,52 +1,101 @@
 //! Two kinds of memory that cannot grow without bound.
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::Hash;
+use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
 use std::time::{Duration, Instant};
 
+use hushvault_edge::packet::Label;
+use rustc_hash::FxHashMap;
+
+/// A call's label with its hash under the gateway's secret seed, which serves every table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Key {
+    pub hash: u64,
+    pub label: Label,
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.hash);
+    }
+}
+
+impl Deref for Key {
+    type Target = Label;
+
+    fn deref(&self) -> &Label {
+        &self.label
+    }
+}
+
+/// So many entries share an allocation.
+const RUN: u64 = 64;
+
 /// A map whose entries leave in the order in which they came: when they are old, or to make room.
-pub struct Expiring<K, V> {
-    entries: HashMap<K, (Instant, V)>,
-    order: VecDeque<(Instant, K)>,
+///
+/// They lie in that order in memory too. By the time one leaves it has gone from the processor's cache, and to free
+/// each alone cost a tenth of a gateway's time.
+pub struct Expiring<V> {
+    runs: VecDeque<VecDeque<Entry<V>>>,
+    /// Entries are numbered as they come. These are of the oldest, and of the next.
+    first: u64,
+    end: u64,
+    /// By hash. Of two keys with the same one, the older is forgotten early.
+    numbers: FxHashMap<u64, u64>,
     life: Duration,
     most: usize,
 }
 
-impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
+struct Entry<V> {
+    since: Instant,
+    key: Key,
+    value: Option<V>,
+}
+
+impl<V> Expiring<V> {
     pub fn new(life: Duration, most: usize) -> Self {
         Self {
-            entries: HashMap::new(),
-            order: VecDeque::new(),
+            runs: VecDeque::new(),
+            first: 0,
+            end: 0,
+            numbers: FxHashMap::default(),
             life,
             most,
         }
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.numbers.len()
     }
 
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.entries.get_mut(key).map(|(_, value)| value)
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
+        self.find(key)?.as_mut()
     }
 
-    pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.entries.remove(key).map(|(_, value)| value)
+    pub fn remove(&mut self, key: &Key) -> Option<V> {
+        let value = self.find(key)?.take();
+        self.numbers.remove(&key.hash);
+        value
     }
 
-    pub fn insert(&mut self, key: K, value: V, now: Instant) {
-        if self.order.len() >= self.most {
+    pub fn insert(&mut self, key: Key, value: V, since: Instant) {
+        if self.end - self.first >= self.most as u64 {
             self.drop_oldest();
         }
-        self.order.push_back((now, key));
-        self.entries.insert(key, (now, value));
+        if self.end.is_multiple_of(RUN) {
+            self.runs.push_back(VecDeque::with_capacity(RUN as usize));
+        }
+        let run = self.runs.back_mut().expect("a run stays until it is full");
+        let value = Some(value);
+        run.push_back(Entry { since, key, value });
+        self.numbers.insert(key.hash, self.end);
+        self.end += 1;
     }
 
     pub fn expire(&mut self, now: Instant) {
-        while self
-            .order
-            .front()
-            .is_some_and(|(since, _)| now - *since >= self.life)
+        while let Some(oldest) = self.runs.front().and_then(VecDeque::front)
+            && (oldest.value.is_none() || now - oldest.since >= self.life)
         {
             self.drop_oldest();
         }
@@ -54,27 +103,34 @@ impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
 
     /// Gives back the room that a crowd has left behind.
     pub fn shrink(&mut self) {
-        self.order.shrink_to(4 * self.order.len());
-        shrink(&mut self.entries);
+        self.runs.shrink_to(4 * self.runs.len());
+        shrink(&mut self.numbers);
+    }
+
+    fn find(&mut self, key: &Key) -> Option<&mut Option<V>> {
+        let number = *self.numbers.get(&key.hash)?;
+        let run = &mut self.runs[(number / RUN - self.first / RUN) as usize];
+        let entry = &mut run[(number % RUN).min(number - self.first) as usize];
+        (entry.key == *key).then_some(&mut entry.value)
     }
 
     fn drop_oldest(&mut self) {
-        let Some((since, key)) = self.order.pop_front() else {
+        let Some(Entry { key, .. }) = self.runs.front_mut().and_then(VecDeque::pop_front) else {
             return;
         };
         // The key may have been removed and inserted again since.
-        if self
-            .entries
-            .get(&key)
-            .is_some_and(|(inserted, _)| *inserted == since)
-        {
-            self.entries.remove(&key);
+        if self.numbers.get(&key.hash) == Some(&self.first) {
+            self.numbers.remove(&key.hash);
+        }
+        self.first += 1;
+        if self.first.is_multiple_of(RUN) {
+            self.runs.pop_front();
         }
     }
 }
 
 /// Leaves enough to spare that a steady load never makes the map grow again.
-pub fn shrink<K: Eq + Hash, V>(map: &mut HashMap<K, V>) {
+pub fn shrink<K: Eq + Hash, V>(map: &mut FxHashMap<K, V>) {
     map.shrink_to(4 * map.len());
 }
 
@@ -163,18 +219,66 @@ pub fn fingerprint(hash: u64) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use hushvault_edge::packet::CallId;
+    use hushvault_edge::pass::Pass;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    fn key(number: u64) -> Key {
+        let label = Label {
+            pass: Pass([1; 16]),
+            id: CallId(number.to_be_bytes()),
+            only_box: None,
+        };
+        Key {
+            hash: number,
+            label,
+        }
+    }
+
+    #[test]
+    fn a_key_never_gets_the_value_of_another_with_the_same_hash() {
+        let now = Instant::now();
+        let mut table = Expiring::new(Duration::from_secs(2), 10);
+        let twin = Key { hash: 1, ..key(2) };
+        table.insert(key(1), "one", now);
+        assert_eq!(table.remove(&twin), None);
+        assert_eq!(table.get_mut(&key(1)), Some(&mut "one"));
+        table.insert(twin, "two", now);
+        assert_eq!(table.get_mut(&key(1)), None);
+    }
+
+    #[test]
+    fn an_entry_is_found_until_it_is_removed_or_old() {
+        let (mut now, life) = (Instant::now(), Duration::from_millis(300));
+        let (mut table, mut model) = (Expiring::new(life, 1000), FxHashMap::default());
+        let mut lots = rand::rngs::StdRng::seed_from_u64(1);
+        for value in 0..100_000 {
+            // Now and then it runs empty.
+            now += Duration::from_millis(if value % 1009 == 0 { 400 } else { 1 });
+            table.expire(now);
+            model.retain(|_, (_, since)| now - *since < life);
+            let [new, gone, asked] = [(); 3].map(|()| key(lots.random_range(0..400)));
+            table.insert(new, value, now);
+            model.insert(new, (value, now));
+            assert_eq!(table.remove(&gone), model.remove(&gone).map(|it| it.0));
+            let expected = model.get_mut(&asked).map(|it| &mut it.0);
+            assert_eq!(table.get_mut(&asked), expected);
+            assert_eq!(table.len(), model.len());
+        }
+    }
 
     #[test]
     fn a_crowd_that_has_gone_leaves_no_room_behind() {
         let (start, life) = (Instant::now(), Duration::from_secs(2));
         let mut table = Expiring::new(life, 100_000);
-        (0..100_000).for_each(|key| table.insert(key, (), start));
-        table.insert(-1, (), start + life);
+        (0..100_000).for_each(|it| table.insert(key(it), (), start));
+        table.insert(key(u64::MAX), (), start + life);
         table.expire(start + life);
         table.shrink();
         assert_eq!(table.len(), 1);
-        assert!(table.entries.capacity() + table.order.capacity() < 100);
+        assert!(table.numbers.capacity() + table.runs.capacity() < 100);
     }
 
     #[test]

@@ -176,12 +176,7 @@ fn pieces_that_never_complete_and_answers_that_nobody_wants_are_forgotten() {
         ..
     } = world.policy.snapshot();
     assert_eq!(
-        (
-            incomplete,
-            under_way,
-            answers_kept,
-            world.policy.labels.len()
-        ),
+        (incomplete, under_way, answers_kept, world.policy.keys.len()),
         (0, 0, 0, 0)
     );
 }
