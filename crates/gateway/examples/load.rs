@@ -52,7 +52,7 @@ fn main() -> Result<()> {
     )?;
     let link_key = folder.path().join("link.key");
     std::fs::write(&link_key, serde_json::to_vec(&LinkKey::new([1; 32]))?)?;
-    let boxes = (0..9).map(start_box).collect::<Result<_>>()?;
+    let boxes = (0..45).map(start_box).collect::<Result<_>>()?;
     let listen = Listen {
         https: None,
         http: None,
@@ -231,7 +231,7 @@ fn start_box(seat: u8) -> Result<String> {
             listener.accept()?.0,
             State {
                 seat,
-                site: 0,
+                site: seat / 9,
                 room: Room::Everyone,
                 load_percent: 0,
             },

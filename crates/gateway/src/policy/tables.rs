@@ -158,6 +158,7 @@ impl<const WORDS: usize> Forgetful<WORDS> {
 
     /// It empties the places that it touches.
     pub fn touch_every_page(&mut self) {
+        crate::heap::use_huge_pages(&mut self.places);
         self.places
             .iter_mut()
             .step_by(64)
