@@ -59,7 +59,7 @@ struct Cores {
 
 #[derive(clap::Args)]
 #[command(mut_arg("rtt_ms", |arg| arg.help("The round trip to add between sites [default: 80]")))]
-#[command(mut_arg("programs", |arg| arg.help("Measure the build in this folder, whose own `hushvault up` then runs the fleet")))]
+#[command(mut_arg("programs", |arg| arg.help("Measure the build in this folder. Without --fill, its own `hushvault up` runs the fleet")))]
 #[command(mut_arg("boxes_per_site", |arg| arg.default_value("1")))]
 #[command(mut_arg("box_cores", |arg| arg.default_value("1")))]
 pub struct Limit {
@@ -84,7 +84,7 @@ pub struct Limit {
     #[arg(long, default_value_t = 1.0)]
     account_scale: f64,
     /// Write the accounts and their past straight onto the disks, which is far quicker.
-    #[arg(long, conflicts_with_all = ["programs", "chip"])]
+    #[arg(long, conflicts_with = "chip")]
     fill: bool,
     #[command(flatten)]
     shape: Shape,

@@ -120,14 +120,12 @@ async fn the_limit_of_this_build_or_another_is_found_and_then_exceeded() {
     for name in ["hushvault-box", "hushvault-gateway"] {
         sibling(Path::new(PROGRAM), name).unwrap();
     }
-    for build in [
-        "--fill".into(),
-        format!("--programs={}", programs.display()),
-    ] {
+    let programs = format!("--programs={}", programs.display());
+    for build in [&["--fill", &programs][..], &[&programs]] {
         let arguments = "limit workload.toml --out out --sites 3 --box-cores 0.33 --gateway-cores 0.33 \
                          --rtt-ms 0 --p99-ms 1000 --seconds 2 --times 1.5";
         let output = run(
-            hushvault(arguments.split(' ')).arg(build).current_dir(&dir),
+            hushvault(arguments.split(' ')).args(build).current_dir(&dir),
             "",
         );
         if machine::cores() < 3 {

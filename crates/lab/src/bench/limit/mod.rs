@@ -66,9 +66,10 @@ impl Limit {
         machine::confine_to(&pins.rest)?;
         let runtime = runtime("honest", machine::cores(), 0)?;
         let scratch = tempfile::TempDir::with_prefix_in("programs-", &self.out)?;
-        let (fleet, other) = match options.programs {
-            None => (Some(runtime.block_on(LocalFleet::start(options))?), None),
-            Some(_) => (
+        // Another build's `up` may not know a folder that we have laid out and filled.
+        let (fleet, other) = match options.programs.is_none() || self.fill {
+            true => (Some(runtime.block_on(LocalFleet::start(options))?), None),
+            false => (
                 None,
                 Some(OtherBuild::start(options, pins, scratch.path())?),
             ),
