@@ -22,6 +22,16 @@ const CHUNK: usize = 4096;
 /// Plays the part of TCP's window.
 const MOST_CHUNKS_UNDER_WAY: usize = 64;
 
+/// A transport that [`Distance`] can go through.
+pub trait Network: Transport {
+    /// A socket whose datagrams come so late, if the transport has a cheaper way to one than a timer for each.
+    fn delayed_datagrams(&self, _: Route, _: Duration) -> Option<Box<dyn Datagrams>> {
+        None
+    }
+}
+
+impl Network for System {}
+
 /// Goes through `inner`, and adds delay.
 pub struct Distance<T = System> {
     pub map: Map,
@@ -53,13 +63,17 @@ impl<T> Distance<T> {
     }
 }
 
-impl<T: Transport> Transport for Distance<T> {
+impl<T: Network> Transport for Distance<T> {
     fn lookup(&self, name: &str, way: Way) -> Option<Pending<Vec<SocketAddr>>> {
         self.inner.lookup(name, way)
     }
 
     fn datagrams(&self, route: Route) -> Pending<Box<dyn Datagrams>> {
-        let (rtt, opening) = (self.of(route), self.inner.datagrams(route));
+        let rtt = self.of(route);
+        if let Some(socket) = self.inner.delayed_datagrams(route, rtt) {
+            return Box::pin(std::future::ready(Ok(socket)));
+        }
+        let opening = self.inner.datagrams(route);
         if rtt.is_zero() {
             return opening;
         }

@@ -86,6 +86,8 @@ impl Sockets {
     }
 }
 
+impl crate::distance::Network for Sockets {}
+
 impl Transport for Sockets {
     fn datagrams(&self, route: Route) -> Pending<Box<dyn Datagrams>> {
         let (this, address) = (self.clone(), route.address.to_owned());
