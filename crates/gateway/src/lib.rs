@@ -68,7 +68,6 @@ pub fn run(
     let runtime = runtime
         .worker_threads(config.workers())
         .thread_name("web")
-        .on_thread_start(|| _ = policy::tuning::off("even").then(|| rustix::process::nice(10)))
         .on_thread_park(|| WEB_ROUNDS.with_borrow_mut(|it| it.end(Instant::now())))
         .enable_all()
         .build()?;

@@ -9,10 +9,6 @@ use clap::Parser;
 use hushvault_gateway::{Config, Xdp};
 use hushvault_link::log::{Log, last_words};
 
-#[cfg(feature = "jemalloc")]
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
 const COMMIT: &str = hushvault_stamp::commit!();
 
 /// Takes sealed calls from phones, and hands each to the nearest box that has room

@@ -41,22 +41,11 @@ impl Rounds {
 }
 
 fn pause_at(load: f64) -> Duration {
-    if crate::policy::tuning::off("calm") && load > 0.04 {
-        return LONGEST_PAUSE;
-    }
     LONGEST_PAUSE.mul_f64(((load - CALM) / (BUSY - CALM)).clamp(0.0, 1.0))
 }
 
 fn cpu_time() -> Duration {
-    let is_pump = std::thread::current().name() == Some("pump");
-    let whole = is_pump && crate::policy::tuning::off("thread");
-    (clock_gettime(if whole {
-        ClockId::ProcessCPUTime
-    } else {
-        ClockId::ThreadCPUTime
-    })
-    .try_into())
-    .unwrap_or_default()
+    (clock_gettime(ClockId::ThreadCPUTime).try_into()).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -29,13 +29,13 @@ impl<W: WayBack> Policy<W> {
 
     /// Phones that hear nothing connect. If all were accepted, even to be reset, still more would hear nothing.
     pub fn has_time_for_a_connection(&mut self, now: Instant) -> bool {
-        off("pacing") || !self.is_shedding(now) || self.connections.spend(now)
+        !self.is_shedding(now) || self.connections.spend(now)
     }
 
     /// A phone whose probe is late takes its `finish` to the gateway that replies first. A refusal or silence would
     /// move it too, but would also stop phones that probe before a retry, and leave nowhere to go if all were strained.
     pub(super) fn answer_probe(&mut self, label: Label, caller: Caller<W>, now: Instant) {
-        let is_held = !off("strain") && now < self.strained_until && caller.is_datagram();
+        let is_held = now < self.strained_until && caller.is_datagram();
         let outlook = Reply::Hint(self.outlook(label.only_box, now));
         let delivery = Delivery::new(caller.way, label.id, outlook);
         if is_held && self.held_replies.len() < MAX_UNDER_WAY {

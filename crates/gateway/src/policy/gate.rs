@@ -119,6 +119,6 @@ impl Gate {
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        off("gate") || !self.is_narrow(now) || f64::from(self.inside) < self.window
+        !self.is_narrow(now) || f64::from(self.inside) < self.window
     }
 }

@@ -91,11 +91,7 @@ impl Intake {
     ) -> Option<Duration> {
         let served = read(self, Batch::Whole(inbox));
         let mut front = served;
-        for _ in 0..if off("intake") {
-            0
-        } else {
-            REFUSED_FOR_EACH_SERVED
-        } {
+        for _ in 0..REFUSED_FOR_EACH_SERVED {
             if !self.is_behind || front.is_none_or(|it| self.lag.of_people(it) <= longest) {
                 break;
             }

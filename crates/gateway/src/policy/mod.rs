@@ -373,10 +373,8 @@ impl<W: WayBack> Policy<W> {
             self.deliveries.extend(first);
         }
         // A call is held only once, so an eavesdropper cannot keep it from the boxes.
-        let is_held = !off("holding")
-            && !is_finish
-            && standing.fresh
-            && self.suspects.may_prove_crowded(&callers, now);
+        let is_held =
+            !is_finish && standing.fresh && self.suspects.may_prove_crowded(&callers, now);
         self.next_number += 1;
         let (number, tried) = (self.next_number, ArrayVec::new());
         self.keys.insert(number, key);

@@ -174,15 +174,3 @@ const _: () = {
     );
     assert!(HANG_UP.as_millis() < GIVE_UP.as_millis());
 };
-
-/// For measuring only.
-pub fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
-        std::env::var("HUSHVAULT_OFF")
-            .iter()
-            .flat_map(|it| it.split(','))
-            .map(Into::into)
-            .collect()
-    });
-    OFF.iter().any(|it| it == name)
-}
