@@ -21,8 +21,6 @@ mod rounds;
 #[cfg(target_os = "linux")]
 mod socket_option;
 mod web;
-#[cfg_attr(not(target_os = "linux"), path = "xdp/elsewhere.rs")]
-mod xdp;
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -46,7 +44,6 @@ use self::pump::Pump;
 use self::reload::Reloaded;
 use self::rounds::Rounds;
 use self::web::{Connections, Door, FleetFile};
-pub use self::xdp::Xdp;
 
 /// Each connection may hold some tens of kilobytes, however many files the system allows.
 const MAX_CONNECTIONS: usize = 100_000;
@@ -60,7 +57,6 @@ thread_local! {
 pub fn run(
     config: &Config,
     file: &Path,
-    xdp: Option<Xdp>,
     notice: Duration,
     commit: &'static str,
 ) -> anyhow::Result<()> {
@@ -71,7 +67,7 @@ pub fn run(
         .on_thread_park(|| WEB_ROUNDS.with_borrow_mut(|it| it.end(Instant::now())))
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve(config, file, xdp, notice, commit));
+    let result = runtime.block_on(serve(config, file, notice, commit));
     // A look-up of a box's name may hang.
     runtime.shutdown_background();
     result
@@ -80,7 +76,6 @@ pub fn run(
 async fn serve(
     config: &Config,
     file: &Path,
-    xdp: Option<Xdp>,
     notice: Duration,
     commit: &'static str,
 ) -> anyhow::Result<()> {
@@ -99,7 +94,7 @@ async fn serve(
     let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
     let dialer = Dialer::new(config, file)?;
     let id = dialer.key.get().id();
-    let hub = start_pump(config, &dialer, xdp)?;
+    let hub = start_pump(config, &dialer)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
     let listen =
@@ -156,7 +151,7 @@ async fn serve(
     Ok(())
 }
 
-fn start_pump(config: &Config, dialer: &Arc<Dialer>, xdp: Option<Xdp>) -> anyhow::Result<Arc<Hub>> {
+fn start_pump(config: &Config, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>> {
     let passes = Reloaded::watch([config.pass_secrets.clone()], |[json], _| {
         Passes::from_json(json)
     })?;
@@ -167,9 +162,8 @@ fn start_pump(config: &Config, dialer: &Arc<Dialer>, xdp: Option<Xdp>) -> anyhow
         Instant::now(),
     );
     policy.warm_up();
-    let bind = |address| {
-        Ports::bind(address, config.workers(), xdp).with_context(|| cannot_listen(address))
-    };
+    let bind =
+        |address| Ports::bind(address, config.workers()).with_context(|| cannot_listen(address));
     let ports = config
         .listen
         .datagrams

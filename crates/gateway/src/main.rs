@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
-use hushvault_gateway::{Config, Xdp};
+use hushvault_gateway::Config;
 use hushvault_link::log::{Log, last_words};
 
 const COMMIT: &str = hushvault_stamp::commit!();
@@ -24,12 +24,6 @@ struct Arguments {
     // journal entry: see docs/deploying.md.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     notice_ms: u64,
-    /// In an overload, have this network interface's driver refuse calls; needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN to start
-    // At three times its limit a gateway then serves four fifths of its best, and not a fifth. It is off because a
-    // careful flood can turn it against people, and no network card has run it. Turn it on where a surge is the greater
-    // danger, after a trial on that card. See journal/refusing-in-the-driver.md.
-    #[arg(long, value_name = "INTERFACE", env = "HUSHVAULT_XDP")]
-    xdp: Option<String>,
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -64,8 +58,6 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         std::process::abort();
     }));
     let config = Config::load(&arguments.config)?;
-    // Before the log has its thread.
-    let xdp = (arguments.xdp).map(|interface| Xdp::attach(&interface, &config));
     let logs = tracing_subscriber::fmt()
         .with_target(false)
         .with_writer(Log::start(std::io::stderr())?);
@@ -73,16 +65,9 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         logs if arguments.log_json => logs.json().flatten_event(true).init(),
         logs => logs.init(),
     }
-    let xdp = xdp.transpose().unwrap_or_else(|error| {
-        tracing::warn!(
-            "the network driver will refuse no call, so an overload will cost more: {error:#}"
-        );
-        None
-    });
     hushvault_gateway::run(
         &config,
         &arguments.config,
-        xdp,
         Duration::from_millis(arguments.notice_ms),
         COMMIT,
     )

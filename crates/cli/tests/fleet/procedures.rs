@@ -489,27 +489,6 @@ fn upgrading_a_gateway_keeps_its_renewed_certificate() {
 }
 
 #[test]
-fn a_gateway_refuses_in_a_driver_from_when_one_is_named_until_none_is() {
-    let dir = TempDir::new().unwrap();
-    let desk = Desk::at(dir.path());
-    let (etc, upgrade) = install_a_gateway(&desk);
-    let unit =
-        || fs::read_to_string(etc.join("../systemd/system/hushvault-gateway.service.d/xdp.conf"));
-    assert!(unit().is_err());
-    let with = |word| {
-        upgrade.replace(
-            "install-gateway $site",
-            &format!("install-gateway $site {word}"),
-        )
-    };
-    stdout_of(desk.run(&with("bond0")));
-    stdout_of(desk.run(&upgrade));
-    assert!(unit().unwrap().contains("HUSHVAULT_XDP=bond0\n"));
-    stdout_of(desk.run(&with("none")));
-    assert!(unit().is_err());
-}
-
-#[test]
 fn a_renewal_reloads_the_proxy_if_there_is_one() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());

@@ -17,9 +17,7 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::Type;
 
 use crate::hub::{Hub, Way};
-use crate::policy::tuning::MOST_ROOM;
-use crate::policy::{Batch, Caller, Inbox, Intake, Lag, Source};
-use crate::xdp::Xdp;
+use crate::policy::{Batch, Caller, Inbox, Intake, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
@@ -51,7 +49,6 @@ pub struct Ports {
     sockets: Vec<Port>,
     /// By worker.
     intakes: Vec<Mutex<Intake>>,
-    xdp: Option<Xdp>,
 }
 
 struct Port {
@@ -121,7 +118,7 @@ fn ask_for_less(socket: &socket2::Socket, address: SocketAddr) -> io::Result<()>
 }
 
 impl Ports {
-    pub fn bind(mut address: SocketAddr, workers: usize, xdp: Option<Xdp>) -> io::Result<Self> {
+    pub fn bind(mut address: SocketAddr, workers: usize) -> io::Result<Self> {
         // Sharing would hide that another gateway has the port, so first see that it is free.
         let alone = socket_for(address, Type::DGRAM)?;
         alone.bind(&address.into())?;
@@ -141,11 +138,7 @@ impl Ports {
             }
         }
         let intakes = (0..workers).map(|_| Mutex::default()).collect();
-        Ok(Self {
-            sockets,
-            intakes,
-            xdp,
-        })
+        Ok(Self { sockets, intakes })
     }
 
     pub fn workers(&self) -> usize {
@@ -223,9 +216,6 @@ impl Reader {
         let count = (port.state).recv((&port.socket).into(), &mut buffers, &mut metas);
         let count = count.unwrap_or(0);
         let is_full = count == BATCH_SIZE;
-        if inbox == Inbox::Opens {
-            steer_the_driver(hub, worker, &intake.lag, batch, is_full);
-        }
         if count == 0 {
             return None;
         }
@@ -271,30 +261,6 @@ impl Reader {
     }
 }
 
-/// After each read of new opens.
-fn steer_the_driver(hub: &Hub, worker: usize, lag: &Lag, batch: Batch, is_full: bool) {
-    let Some(valve) = hub.ports.xdp.as_ref().map(|it| it.valve(worker)) else {
-        return;
-    };
-    let (refused, is_overdue) = (valve.take_refused(), matches!(batch, Batch::Overdue(_)));
-    if refused > 0 || is_overdue {
-        let (mut policy, now) = hub.policy();
-        let wait = policy.note_shed_in_the_driver(refused, now);
-        // Frames that the system drops later take room too. They must not keep it narrow beside an idle gateway.
-        if is_full || is_overdue {
-            valve.narrow(wait);
-        }
-    }
-    if !lag.are_most_people() {
-        valve.open();
-    }
-    match (is_full, is_overdue) {
-        (false, _) => valve.make_room(MOST_ROOM),
-        (true, false) => valve.make_room(BATCH_SIZE),
-        (true, true) => {}
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use hushvault_edge::packet::{CallId, Packer, RETURNED};
@@ -307,7 +273,7 @@ mod tests {
     fn the_system_sorts_each_datagram_into_its_inbox_at_the_worker_of_its_call() {
         let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
         let (ports, phone) = (
-            Ports::bind(loopback, 3, None).unwrap(),
+            Ports::bind(loopback, 3).unwrap(),
             UdpSocket::bind(loopback).unwrap(),
         );
         let sockets = Vec::from_iter(ports.sockets());
@@ -350,7 +316,7 @@ mod tests {
             cases.push(("[::]:0", "::ffff:127.0.0.1", asked, "127.0.0.9"));
         }
         for (listen, to, asked, from) in cases {
-            let ports = Ports::bind(listen.parse().unwrap(), 1, None).unwrap();
+            let ports = Ports::bind(listen.parse().unwrap(), 1).unwrap();
             let phone = UdpSocket::bind("127.0.0.1:0").unwrap();
             (phone.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
             let reply = |text: &str, is_twice, port| Outgoing {

@@ -12,7 +12,6 @@ pub enum Event {
     // Packets.
     Junk,
     Shed,
-    ShedInTheDriver,
     BadPass,
     ExpiredPass,
     Probe,
@@ -42,11 +41,7 @@ pub struct Counts([u64; Event::COUNT]);
 
 impl Counts {
     pub fn add(&mut self, event: Event) {
-        self.add_many(event, 1);
-    }
-
-    pub fn add_many(&mut self, event: Event, count: u64) {
-        self.0[event as usize] += count;
+        self.0[event as usize] += 1;
     }
 
     pub fn of(&self, event: Event) -> u64 {

@@ -15,14 +15,9 @@ impl<W: WayBack> Policy<W> {
         now < self.shedding_until
     }
 
-    /// The network driver has refused so many calls. Gives the wait that it should tell the next.
-    pub fn note_shed_in_the_driver(&mut self, calls: u64, now: Instant) -> Duration {
-        self.counts.add_many(Event::ShedInTheDriver, calls);
-        self.note_shed(calls, now)
-    }
-
-    pub(super) fn note_shed(&mut self, calls: u64, now: Instant) -> Duration {
-        self.gate.note_shed(calls);
+    /// Gives the wait to tell.
+    pub(super) fn note_shed(&mut self, now: Instant) -> Duration {
+        self.gate.note_shed();
         self.shedding_until = now + WAIT_PERIOD;
         self.gate.wait().max(LONG_WAIT)
     }

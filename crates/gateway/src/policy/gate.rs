@@ -92,9 +92,9 @@ impl Gate {
         self.refused += 1.0;
     }
 
-    /// So many were refused before they came here.
-    pub fn note_shed(&mut self, calls: u64) {
-        self.refused += calls as f64;
+    /// A call was refused before it came here.
+    pub fn note_shed(&mut self) {
+        self.refused += 1.0;
     }
 
     pub fn is_narrow(&self, now: Instant) -> bool {

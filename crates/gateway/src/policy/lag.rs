@@ -78,11 +78,6 @@ impl Lag {
         waited.mul_f64(((1.0 - self.flood_share) * (1.0 - self.suspect_share)).powi(2))
     }
 
-    /// The network driver checks no MAC, so in a flood it would refuse people to make room for junk.
-    pub fn are_most_people(&self) -> bool {
-        self.of_people(LAG) > LAG / 2
-    }
-
     /// For a gateway that is behind: takes away the replies that no phone needs, since sending is most of its work.
     pub fn spare<'a>(&mut self, checked: Checked<'a>) -> Checked<'a> {
         match (self.is_flood(&checked), checked) {

@@ -192,7 +192,7 @@ impl<W: WayBack> Policy<W> {
             Checked::Shed(told) => {
                 self.counts.add(Event::Shed);
                 if let Some(id) = told {
-                    let wait = self.note_shed(1, now);
+                    let wait = self.note_shed(now);
                     self.deliveries.push(Delivery {
                         wait,
                         ..Delivery::new(caller.way, id, Reply::Hint(Hint::Overload))

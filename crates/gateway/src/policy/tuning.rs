@@ -126,8 +126,6 @@ pub const FATE_KEPT: Duration = ms(100);
 pub const LAG_SAMPLES: f64 = 32.0;
 /// More under one pass in a [`RATION_PERIOD`] are a flood. A try takes six.
 pub const DATAGRAMS_OF_A_PHONE: u32 = 48;
-/// The most datagrams of new opens that the network driver lets wait, while it refuses others. That is about 4 ms of work.
-pub const MOST_ROOM: usize = 160;
 /// While it refuses datagrams, each call that it sends on earns this much of a new connection.
 pub const CONNECTION_SHARE: f64 = 0.125;
 pub const CONNECTIONS_PER_S: f64 = 200.0;

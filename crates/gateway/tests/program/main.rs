@@ -5,8 +5,6 @@
 
 mod proxy;
 mod rig;
-#[cfg(target_os = "linux")]
-mod xdp;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

@@ -211,7 +211,7 @@ fn the_wait_that_is_told_stays_in_range_whatever_comes_or_stays_away() {
             let count = |bit: u32| 0..99 * (period >> bit & 1);
             count(0).for_each(|_| gate.note_answer());
             count(1).for_each(|_| gate.note_refusal(now));
-            count(2).for_each(|_| gate.note_shed(1));
+            count(2).for_each(|_| gate.note_shed());
             now += WAIT_PERIOD;
             gate.tick(now);
             assert!((SHORTEST_TOLD..=LONGEST_TOLD).contains(&gate.wait()));
