@@ -15,7 +15,6 @@ pub enum Event {
     BadPass,
     ExpiredPass,
     Probe,
-    ProbeHeld,
     Copy,
     SuspectRefused,
     // Calls that are sent to a box.

@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{LONG_WAIT, Label};
-use hushvault_protocol::wire::{Hint, Reply};
+use hushvault_edge::packet::LONG_WAIT;
+use hushvault_protocol::wire::Hint;
 
 use super::tables::Key;
 use super::tuning::*;
-use super::{Caller, Delivery, Event, Policy, WayBack};
+use super::{Event, Policy, WayBack};
 
 impl<W: WayBack> Policy<W> {
     /// Whether people are being refused for lack of this gateway's CPU.
@@ -27,32 +27,7 @@ impl<W: WayBack> Policy<W> {
         !self.is_shedding(now) || self.connections.spend(now)
     }
 
-    /// A phone whose probe is late takes its `finish` to the gateway that replies first. A refusal or silence would
-    /// move it too, but would also stop phones that probe before a retry, and leave nowhere to go if all were strained.
-    pub(super) fn answer_probe(&mut self, label: Label, caller: Caller<W>, now: Instant) {
-        let is_held = now < self.strained_until && caller.is_datagram();
-        let outlook = Reply::Hint(self.outlook(label.only_box, now));
-        let delivery = Delivery::new(caller.way, label.id, outlook);
-        if is_held && self.held_replies.len() < MAX_UNDER_WAY {
-            self.counts.add(Event::ProbeHeld);
-            self.held_replies.push_back((now + PROBE_HELD, delivery));
-        } else {
-            self.deliveries.push(delivery);
-        }
-    }
-
-    /// A lasting strain is remembered, or phones would be back as soon as their leaving had helped. One stall is not.
-    pub(super) fn note_strain(&mut self, now: Instant) {
-        if self.boxes.show_strain() {
-            let until = self.strained_until.max(now) + STRAIN_KEPT;
-            self.strained_until = until.min(now + IDLE_PING);
-        }
-    }
-
     pub(super) fn release(&mut self, now: Instant) {
-        while let Some((_, delivery)) = self.held_replies.pop_front_if(|(due, _)| *due <= now) {
-            self.deliveries.push(delivery);
-        }
         while let Some((_, key)) = self.held_calls.pop_front_if(|(due, _)| *due <= now) {
             self.release_call(&key, now);
         }

@@ -23,7 +23,7 @@ pub struct Health {
     awaits_pong: bool,
     /// The round trip with no queue, and what the last ping took beyond it.
     distance: Option<Duration>,
-    pub queue: Duration,
+    queue: Duration,
     /// The quickest ping since this moment, which will be the distance when the window ends.
     window: (Duration, Instant),
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.

@@ -132,10 +132,8 @@ pub struct Policy<W> {
     under_way: FxHashMap<Key, UnderWay<W>>,
     keys: FxHashMap<u64, Key>,
     answers: Expiring<SealedAnswer>,
-    /// Calls under way that no box has yet, and replies to probes, each with the time at which it is due.
+    /// Calls under way that no box has yet, each with the time at which it is due.
     held_calls: VecDeque<(Instant, Key)>,
-    held_replies: VecDeque<(Instant, Delivery<W>)>,
-    strained_until: Instant,
     shedding_until: Instant,
     next_number: u64,
     retries: Budget,
@@ -162,8 +160,6 @@ impl<W: WayBack> Policy<W> {
             keys: FxHashMap::default(),
             answers: Expiring::new(ANSWER_KEPT, MAX_ANSWERS),
             held_calls: VecDeque::new(),
-            held_replies: VecDeque::new(),
-            strained_until: now,
             shedding_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
@@ -209,7 +205,8 @@ impl<W: WayBack> Policy<W> {
             }
             Checked::Probe(label) => {
                 self.counts.add(Event::Probe);
-                self.answer_probe(label, caller, now);
+                let outlook = Reply::Hint(self.outlook(label.only_box, now));
+                (self.deliveries).push(Delivery::new(caller.way, label.id, outlook));
             }
             Checked::Surplus(Packet { label, .. }) if self.knows(self.suspects.key(label)) => {
                 self.counts.add(Event::Copy)

@@ -56,7 +56,7 @@ impl<W: WayBack> Policy<W> {
         self.ticked
             + if !self.withdrawn.is_empty() {
                 Duration::ZERO
-            } else if self.has_calls_under_way() || !self.held_replies.is_empty() {
+            } else if self.has_calls_under_way() {
                 BUSY_TICK
             } else {
                 IDLE_TICK
@@ -68,7 +68,6 @@ impl<W: WayBack> Policy<W> {
     pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
         self.ticked = now;
         self.release(now);
-        self.note_strain(now);
         self.suspects.tick(now);
         self.gate.tick(now);
         self.incomplete.expire(now);
@@ -94,7 +93,6 @@ impl<W: WayBack> Policy<W> {
             self.answers.shrink();
             shrink(&mut self.under_way);
             shrink(&mut self.keys);
-            self.held_replies.shrink_to(4 * self.held_replies.len());
         }
         let is_dead = |seat: &Seat| {
             self.boxes

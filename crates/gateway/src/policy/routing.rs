@@ -223,15 +223,6 @@ impl Boxes {
         }
     }
 
-    /// When most boxes of the fleet seem to have a queue, it is this machine that has one, or its network.
-    /// A box that says that it is short of time has a queue of its own, which every gateway sees.
-    pub fn show_strain(&self) -> bool {
-        let links = self.links.iter().flatten();
-        let is_short = |it: &Health| matches!(it.room(), Some(Room::Crowded | Room::Full));
-        let queued = links.filter(|it| !it.silent && !is_short(it) && it.queue > STRAIN);
-        2 * queued.count() > self.listed().count()
-    }
-
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.
     pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
         self.runs = Default::default();

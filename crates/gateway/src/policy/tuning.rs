@@ -36,12 +36,6 @@ pub const SILENCE: Duration = ms(75);
 pub const MAJORITY_KEPT: Duration = ms(400);
 /// When it is this late, the link is made anew, since TCP would take long to notice that a cut has healed.
 pub const HANG_UP: Duration = ms(2000);
-/// When most boxes' pings take this much longer than they might, the gateway itself is strained.
-pub const STRAIN: Duration = ms(10);
-/// Each tick that finds it so adds this to the time for which it counts as strained, up to [`IDLE_PING`].
-pub const STRAIN_KEPT: Duration = ms(50);
-/// It then replies to probes this late, which is more than the way to another site.
-pub const PROBE_HELD: Duration = ms(150);
 
 // Choosing a box. Everything is priced as a wait, and the cheapest box gets the call.
 

@@ -278,44 +278,6 @@ fn in_a_flood_not_even_a_ports_first_opens_reach_a_box_and_a_phone_waits_one_tic
     assert_eq!(world.calls(0..45) - before, 3 + 1);
 }
 
-/// How many milliseconds a probe's reply takes.
-fn probe_ms(world: &mut World) -> u128 {
-    let (sent, source) = (world.now, address(1));
-    let label = Packet::decode(&finish(1).packets()[0]).unwrap().label;
-    world.acknowledged.clear();
-    world
-        .policy
-        .receive(Checked::Probe(label), Caller { source, way: 1 }, sent);
-    while world.acknowledged.is_empty() {
-        world.wait(1);
-    }
-    (world.acknowledged[0] - sent).as_millis()
-}
-
-#[test]
-fn probes_are_answered_late_while_all_boxes_seem_slow_and_not_for_one_slow_site() {
-    let mut world = World::new();
-    world.change(0..9, |fake| fake.queue_ms = 30);
-    world.wait(1500);
-    assert_eq!(probe_ms(&mut world), 0);
-    world.change(0..45, |fake| fake.queue_ms = 30);
-    world.wait(1500);
-    assert!((150..=155).contains(&probe_ms(&mut world)));
-    world.change(0..45, |fake| fake.queue_ms = 0);
-    world.wait(1500);
-    assert_eq!(probe_ms(&mut world), 0);
-}
-
-/// Every gateway would hold its probes, and phones would send three times as many, to sites that are no better.
-#[test]
-fn probes_are_answered_at_once_while_the_boxes_say_that_the_queues_are_theirs() {
-    let mut world = World::new();
-    world.change(0..45, |fake| fake.queue_ms = 30);
-    world.set_room(0..45, Room::Crowded);
-    world.wait(1500);
-    assert_eq!(probe_ms(&mut world), 0);
-}
-
 /// The seats that have had a call since this was last asked.
 fn called(world: &mut World) -> Vec<usize> {
     let seats = (0..45)
