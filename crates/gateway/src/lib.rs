@@ -49,7 +49,7 @@ use self::web::{Connections, Door, FleetFile};
 const MAX_CONNECTIONS: usize = 100_000;
 
 thread_local! {
-    static WEB_ROUNDS: RefCell<Rounds> = Rounds::new().into();
+    static WEB_ROUNDS: RefCell<Rounds> = Rounds::of_a_web_thread().into();
 }
 
 /// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can

@@ -101,7 +101,7 @@ impl Pump {
 
     fn run(mut self) {
         let (mut events, mut due) = (Events::with_capacity(1024), Instant::now());
-        let mut rounds = Rounds::new();
+        let mut rounds = Rounds::of_the_pump();
         loop {
             match self.poll.poll(&mut events, Some(due - Instant::now())) {
                 // Nothing was heard, so this is no time to judge anyone silent.
