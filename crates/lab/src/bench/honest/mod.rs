@@ -4,7 +4,7 @@ mod recovery;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hushvault_client::Options;
@@ -41,6 +41,8 @@ pub struct Honest {
     room: Arc<Semaphore>,
     /// Everyone holds a receiver until they have left for good.
     present: watch::Sender<()>,
+    /// Those of them whose apps are preparing. They wait for nothing yet.
+    typing: AtomicUsize,
     newcomers: AtomicU64,
     /// The writes that have begun, by site.
     writes: Vec<AtomicU64>,
@@ -166,6 +168,7 @@ impl Honest {
             run,
             room,
             present: watch::Sender::default(),
+            typing: 0.into(),
             newcomers: 0.into(),
             fresh: Mutex::default(),
         })
@@ -221,7 +224,8 @@ impl Honest {
         if early > 2 * HANDOVER {
             std::thread::sleep(early - HANDOVER);
         }
-        caller.cast = lean.cast(self.present.receiver_count());
+        let typing = self.typing.load(Ordering::Relaxed);
+        caller.cast = lean.cast(self.present.receiver_count().saturating_sub(typing));
         // A real phone shows what the rounds add to a wait only if it has no part in them.
         let runtime = match caller.cast.is_lean {
             true => lean.runtime(caller.cast.thread),

@@ -1,5 +1,6 @@
 //! One person who wants their key back.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hushvault_client::{Account, Obstacle};
@@ -62,9 +63,11 @@ impl Honest {
         let mut phone = self.phone(&recovery.person, caller);
         self.listen_for_obstacles(&mut phone, caller.due);
         if phase.prepared {
+            self.typing.fetch_add(1, Ordering::Relaxed);
             // The person does not wait for an app that is still preparing.
             let _ = timeout(self.clock.until(caller.due), phone.stand_by()).await;
             sleep(self.clock.until(caller.due)).await;
+            self.typing.fetch_sub(1, Ordering::Relaxed);
         }
         self.note_lag(caller.due);
         let mut tries = 0;

@@ -80,6 +80,8 @@ impl Lean {
         );
 
         let work = |phase: &Phase| match phase.way {
+            // Its phone probes, and has gone from the cache each time that it wakes.
+            Way::Any if phase.prepared => 4.0 * phase.tries(),
             Way::Any => phase.tries(),
             // Nothing makes a handshake cheaper.
             Way::Https => 3.0 * phase.tries(),
@@ -105,9 +107,9 @@ impl Lean {
         Ok((lean, runtimes))
     }
 
-    /// For the next person who arrives, while so many others are there.
-    pub fn cast(&self, present: usize) -> Cast {
-        let needed = self.fewest_threads.max(1 + present / PEOPLE_PER_THREAD);
+    /// For the next person who arrives, while so many others wait.
+    pub fn cast(&self, waiting: usize) -> Cast {
+        let needed = self.fewest_threads.max(1 + waiting / PEOPLE_PER_THREAD);
         let nth = self.arrivals.fetch_add(1, Ordering::Relaxed);
         Cast {
             thread: nth % needed.min(self.threads.len()),
