@@ -189,6 +189,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
+- [Every other call](every-other-call.md), timed against 0.3.0
 - [A lean generator](a-lean-generator.md), and the command that finds the limit
 - [The figures that release 0.1.0 gave](figures-of-0.1.0.md), and its targets
 - [The figures that release 0.3.0 gave](figures-of-0.3.0.md), most of them of earlier builds

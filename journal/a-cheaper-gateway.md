@@ -129,3 +129,40 @@ Profiles with the kernel, on a busy machine of family 26:
 | not sampled | 26 | |
 
 So a second HTTP server inside the pump would take 505 µs to about 395 there, or 380 to 300 on the quiet machine. That still misses 220, so we did not write one.
+
+## A fifth attempt
+
+The aims were 18 µs by datagram and 220 by HTTPS, at a full gateway. **Both are missed, at 35 and about 310.**
+
+`examples/load.rs` now pins the gateway, and its phones work in rounds. On a machine with a load average of 110 it gave these, for one core at 20,000 tries a second, by turns.
+
+| each adds to the last | µs a try, three runs |
+|---|---|
+| before | 63, 48, 48 |
+| a round's replies in one `sendmmsg`, no control message that we do not need, and read buffers that do not share cache sets | 55, 43, 43 |
+| one hash for each call, and cached answers in runs of 64 | 43, 41, 40 |
+| huge pages for the tables of passes | 40, 40, 39 |
+
+Earlier attempts had found nothing in the first two. They were timed at 3,300 a second, where waking hides them. A gateway that listens on every address still needs one control message for each datagram, and was not timed.
+
+The rest is from an idle AMD EPYC of family 25, with [the same script as for overloads](refusing-in-the-driver.md#deleted). Two or four runs shared the machine.
+
+| µs a try | 0.3.0 | those changes | and jemalloc | and link-time optimisation |
+|---|---|---|---|---|
+| full, with `examples/load.rs` | 44, 43 | 36, 34 | 34, 40 | 34, 34 |
+| the same, at 20,000 a second | 43, 47, 46 | 39, 38, 39 | 38, 36, 38 | 35, 38, 37 |
+| by HTTPS, 2,500 a second | 427, 333, 356 | 456, 350, 440 | | |
+| **and the pump pauses by the whole gateway's load** | | 323, 294 | 295, 284 | 275, 290 |
+
+By HTTPS the pump had had too little work of its own to pause, so each request switched threads twice. The median wait fell too, from 67 to 198 ms to 62 to 69.
+jemalloc and link-time optimisation together gain 3 to 8%. We left them out, since the tests would then run another allocator than a release has. A gateway on Debian's jemalloc did pass `the_memory_that_a_crowd_took_is_given_back`.
+
+| at 1,500 tries a second | the gateway's µs, alone | with a real box | that box's µs | median wait, ms |
+|---|---|---|---|---|
+| pauses from a tenth of a core | 140, 137 | 115 | 530 | 36 |
+| **the whole pause from a twentieth** | 91, 92 | 85 | 451 | 37 |
+
+[The fourth attempt](#a-fourth-attempt-and-what-stands-in-the-way) refused 3 ms for such a gain. This one costs about 1, and spares the box 15%. The runs had a step at 0.04 of a core, on every thread. The code has a ramp from 0.03 to 0.05, for the pump alone.
+
+**What is left of a full gateway's time.** Sending three datagrams takes 32%, reading three 12%, and writing to boxes 9%. So system calls alone take the aim's 18 µs, and about a third of that is the other side of loopback. MACs, the allocator and the tables of passes take 5 to 7% each.
+By HTTPS the kernel has 44%, the curves 12% and the allocator 9%. Each try has a new connection, so nothing can be resumed.

@@ -68,3 +68,19 @@ With the first version, two fleets that shared their cores on a busy machine had
 One fleet gets one rate after another, since a new fleet for each would spend most of the time enrolling. The cost is that a step inherits the wear of those before. Three searches of one build differed by 12%, so take three.
 That search doubled the rate and never repeated a step, so one stall lowered its result for good: a build that held 19,500 in two ladders got 17,400. It now climbs by a fifth, believes only a second failure, and after each failure offers a quarter of the rate until that holds.
 Another build's fleet is run by its own `hushvault up`, so its configs and ceremonies may be any.
+
+## Prepared phones
+
+A prepared try cost the generator about 500 µs. Its profile is flat: a phone wakes dozens of times in its 3 s, and has left the cache each time. These runs had 2,200 tries a second on a link of 70 ms, on a busy machine.
+
+| | µs a try | |
+|---|---|---|
+| before, on two cores | 367, 437 | |
+| the shared socket holds replies back, in place of a timer for each phone | 382, 386, 386 | We had expected 15%. No run shows a gain. |
+| the same, on ten cores | 611 | People who were only typing counted as waiting, so the load spread over nine threads. They no longer count. That change was not timed by itself. |
+| on two cores, with huge pages | 458 | Not taken. |
+
+The first change stays, since a phone now also empties the socket if nobody has for 2 ms. A thread that was behind had left its phones deaf, so they sent copies and connected, and put it further behind.
+A generator still falls behind when thousands of its phones shake hands.
+
+`limit` now takes `--fill` with `--programs`. It then starts the other build's servers itself, as `bench` does.

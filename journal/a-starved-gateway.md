@@ -64,3 +64,7 @@ Each new connection also brings two more passes that look honest. We left it, si
 ## Two calls of `unsafe`
 
 Both stay. `TCP_DEFER_ACCEPT` is in neither `socket2`, `rustix` nor `nix`, and is unstable in the standard library. For `malloc_trim` we found no small safe crate, and [other allocators did worse](memory-after-faults.md).
+
+## Later
+
+Holding probes [was deleted](refusing-in-the-driver.md#the-undecided-mechanisms), since no later run showed a gain.

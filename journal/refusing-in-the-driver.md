@@ -1,5 +1,7 @@
 # Refusing in the network driver
 
+**The program has since been [deleted](#deleted).**
+
 **Problem.** At three times its limit a gateway served 25 to 74% of its best, against a target of 90%. [A refusal costs two reads and a send](three-inboxes.md#where-a-full-gateways-time-went), and phones that hear too late connect by HTTPS.
 With a try at `c` and a refusal at `r`, `(c - 3r) / (c - r)` is left. So 90% needs `r` under `c / 21`, which is 2 µs, and the cheapest system calls take 2.8.
 
@@ -88,3 +90,46 @@ It only read the code. It found no way to amplify, to loop, or to keep a privile
 - Mended: copies could leave the room in debt; under the plain unit, `--xdp` aborted where it should warn; the unit locked too little memory for Linux before 5.11.
 
 `install-gateway` had turned it on by default. We took that back, since the first find is a new way to refuse people.
+
+## Deleted
+
+"Delete the gateway's program for network drivers" took it out, with its 1,100 lines. **The target of 90% is missed: a gateway keeps a half to two thirds.**
+
+The generator had been late in every deep overload, so two things changed. [Its phones now hear their replies when their thread is behind](a-lean-generator.md#prepared-phones). And a real-time process takes two thirds of the gateway's core, in slices of 0.3 ms, so that a third of the load overloads it.
+`bench/surge/compare` in "Try a cheaper gateway with its overload mechanisms switched off, on a slowed core" ran these on an idle AMD EPYC of family 25. Each cell is one run, and none had a violation. The best rates were 5,900 to 7,200 on a near link, and at least 4,600 on the other.
+
+| tries served a second; the generator's lag in ms | a near link, 16,500 offered | a link of 70 ms, 11,200 offered | a whole core, 54,000 offered; its best is 21,000 or more |
+|---|---|---|---|
+| 0.3.0 | 1,000; 565 | | |
+| [the cheaper gateway](a-cheaper-gateway.md#a-fifth-attempt) | 900; 854 | 4,100; 17 | 9,900; 491 |
+| with the program | 5,100; 11 | 5,200; 3 | 21,700; 4 |
+| **without it, and connections at niceness 10** | 3,800; 9 | 4,400; 3 | |
+| without pacing connections | 4,700; 24 | 700; 36 | |
+| without refusing overdue opens | 3,000; 571 | | |
+
+- **The collapse has one cause.** In each run that collapsed, the thread for connections had about half of the gateway's time, and a third on the whole core. In the others it had a thirtieth or less. Phones that hear late connect, and Linux shares the core evenly, so still more hear late. A lower priority for that thread breaks the circle, and needs no privilege.
+- **That evidence is thin.** A run can fall either way, as the row without pacing shows, and only two runs had the lower priority.
+- **Its price, by arithmetic:** while datagrams fill a gateway's cores, HTTPS gets a tenth of them and not half. That holds in a flood of junk too.
+- **The program served a fifth to a third more than that.** Loopback charges its work to the phones, so a real card would show less.
+- **It harmed people in a flood again,** with a punctual generator this time. Beside 18,500 junk calls a second, honest p99 was 1,320 ms with it and 770 without. It has been worse in all five pairs.
+
+So it cost three capabilities and an open way to refuse people, it was off by default, and no card had run it. A third more cores buys the same.
+No design without it can reach 90%: a try costs 35 µs and a refusal 5 or more, which leaves two thirds. A cheaper try makes that share smaller still.
+
+### The undecided mechanisms
+
+The starved gateway had half a core, in `starved-gateway.toml`'s flood. The generator was at most 4 ms late.
+
+| two runs each | honest p99, ms | calls forwarded a second | the boxes' µs a try | |
+|---|---|---|---|---|
+| with both | 331; 305 | 5,200; 4,900 | 551; 543 | |
+| without holding probes | 327; 344 | 5,200; 5,100 | 547; 556 | **deleted,** in "Answer probes at once, since holding them shortened no wait" |
+| without holding opens | 363; 285 | 5,300; 5,700 | 564; 571 | kept, narrowly: it spares the boxes 4% |
+
+Pacing connections is kept, for the link of 70 ms above. The gate is kept: at three and a half times the limit of a box on one core, 5,400 were served with it and 4,100 without, in one pair.
+Holding probes was meant for a queue in a gateway's network too, which no run here had.
+
+### Calm after an overload
+
+**Hints cannot mend this, and nothing was changed.** After those 6 s of overload the box had 35 s of people left to serve, beside its newcomers, and waits were still long 16 s later. New opens already go first, but their finishes share a full box with those who return.
+A gateway could keep its boxes calm only by leaving them partly idle, or by telling the refused to stay away past their deadline. Either fails people who are now served. We built neither.

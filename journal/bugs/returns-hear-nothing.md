@@ -4,7 +4,7 @@
 
 **How it showed.** An independent review asked that a gateway which sheds a call say so. It does for every new `open`. But one that comes back after a refusal mostly hears nothing.
 
-**Cause.** Returns have [a small socket of their own](../three-inboxes.md), and the system drops what overflows. A phone that was told to wait 500 ms or more takes silence for the same refusal, so its app hears the truth. One that was told less takes it for loss.
+**Cause.** Returns have [a small socket of their own](../three-inboxes.md), and the system drops what overflows. A phone that was told to wait 500 ms or more takes silence for the same refusal, so its app hears the truth. A gateway that is short of CPU never tells less. So only a phone that met full boxes first, and was told less there, takes silence for loss and sends copies.
 
 **An attempt that failed.** A gateway that is behind refused returns too, in each turn that had refused fewer than three batches of newcomers. The figures are for half a second in virtual time, on a core that can serve 5,000.
 

@@ -4,7 +4,6 @@
 
 ## Seen under load
 
-- At three times their limit, [gateways serve 27 to 63% of their best rate](../three-inboxes.md).
 - [Five boxes on one core](../starving-people.md) served 760 to 1,090 calls a second of 3,500 or more. That core is full at about 1,100. Offered 1,600 to 3,800, it served 610 to 940, while gateways sent 8,000 to 10,000 calls a second to other sites, which were as full. A flood of replays misses its target.
 - [461 calls failed in one rolling upgrade](../test-runs.md), five in one resizing, and [91,303 in one soak](../soak.md). Load was blamed, without proof. Thirty more restarts and a shrink did not show it. In another upgrade, 2 of 1,055 calls ended `unknown`.
 - On 15 boxes, 7 were wiped as 7 others woke from a pause of 45 s. About 9,000 calls failed, though 8 were up.
