@@ -125,7 +125,9 @@ async fn the_limit_of_this_build_or_another_is_found_and_then_exceeded() {
         let arguments = "limit workload.toml --out out --sites 3 --box-cores 0.33 --gateway-cores 0.33 \
                          --rtt-ms 0 --p99-ms 1000 --seconds 2 --times 1.5";
         let output = run(
-            hushvault(arguments.split(' ')).args(build).current_dir(&dir),
+            hushvault(arguments.split(' '))
+                .args(build)
+                .current_dir(&dir),
             "",
         );
         if machine::cores() < 3 {
