@@ -109,6 +109,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
 - [Calls in rounds](calls-in-rounds.md): what batches gain, with vectors and without, and the two targets that they miss
 - [A try after the audit](a-try-after-the-audit.md): 1.8 times the tries of 0.3.0, the roofline, and what gained nothing
+- [Gathering calls](gathering-calls.md): rounds of 2 ms that were not kept, a box at 100 µs a try, and a follower's costs
 - [An audit of every result](an-audit-of-every-result.md): why the password exchange is in vectors again, and what planted faults showed
 - [Curve arithmetic in vectors](curves-in-vectors.md): half the cryptography for a lone call, a quarter in eights, and its safeguards
 - [The curves on AVX2](curves-on-avx2.md): the same field and proof by fused multiply-adds, at 2.5 times the library's speed
