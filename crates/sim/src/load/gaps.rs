@@ -250,11 +250,11 @@ fn the_logs_of_two_dead_sites_soon_go_on() {
 #[test]
 #[ignore = "slow"]
 fn links_that_have_just_stalled_do_not_delay_the_heirs_of_dead_sites() {
-    play("stalls, and two die", [600, 1100], |scene, _| {
+    play("stalls, and two die", [1000, 1400], |scene, _| {
         let others = [(0, 3), (0, 4), (3, 4)].into_iter();
         let ways = Vec::from_iter(others.flat_map(|(a, b)| [(a, b), (b, a)]));
         scene.cut(&ways, millis(400));
-        // Voters pass over a candidate whose last report was lost, until its next.
+        // Every box has then sent a report since.
         scene.watch(millis(250));
         scene.lose_sites(&[1, 2], Ailment::Dead);
     });
