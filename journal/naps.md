@@ -2,10 +2,10 @@
 
 **Problem.** After [trimming](what-wakes-45-boxes.md), 45 boxes still took about 9 cores at a quarter of peak, against 0.3.0's 11. The aim was half of 11, with a p99 of 110 ms.
 
-**Both are still missed.**
+**Both are still missed.** Naps save about 0.4 cores, and smaller rounds about 0.8 in one run, which had 7.5 cores and a p99 of 114 ms. [The slow start](bugs/all-boxes-remove-files-at-once.md) is mended.
 
 All runs are of `forty-five.toml`'s mix with `--fill --lean`, on a quiet AMD EPYC of 32 virtual cores without IFMA, [built as before](timing-after-0.3.0.md). The boxes shared one virtual disk, with ext4, no journal and `discard`.
-Each run had 11 s of load and then the 7 s that count. A thread's figures are from `/proc`. No run had a violation or a failed recovery, and the generator's p99 lag was under 5 ms.
+Each run had 11 s of load and then the 7 s that count. A thread's figures are from `/proc`, and by a slip from 4 s earlier, at the same load. No run had a violation or a failed recovery, and the generator's p99 lag was under 5 ms.
 
 ## Who wakes, and why
 
@@ -58,6 +58,18 @@ One build had switches for these, and the smaller rounds were forced. The runs w
 
 We had expected 0.55 to 0.7 cores of the naps, and got about 0.4. They leave a wrong try's median at 280 ms, and an enrollment's p99 at 200 to 203.
 A shorter beat does not buy the p99 here, probably because the boxes' syncs then queue on their one disk.
+
+With naps, syncs that take 5 ms more gave a p99 of 131 ms against 141 before, and a dead site 323 against 328, in one pair of runs.
+
+## All together
+
+"Record the naps, the smaller rounds and the cause of the slow start" ran by turns with the commit before the naps. **Our script lost the waits and the threads' figures,** so only the whole machine's CPU is known, with the generator, the gateways and the fill. No run had a violation.
+
+| CPU seconds | before | now |
+|---|---|---|
+| 18 s of load, two runs | 356; 356 | 324; 324 |
+| 46 s, with slow syncs and a site's death and return | 817 | 727 |
+| 18 s on the world's map, where rounds stay large | 432 | 419 |
 
 ## Not built
 

@@ -8,8 +8,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
 use crate::kernel::{Outcome, Request, Seat, Wire};
+use crate::link_table::Linked;
 use crate::nap::Nap;
-use crate::peers::Linked;
 use crate::policy::{Event, Policy};
 
 /// All that reaches the vault, requests aside.

@@ -27,6 +27,7 @@ mod error;
 mod forgeries;
 mod handle;
 pub mod http;
+mod link_table;
 mod metrics;
 mod nap;
 mod outbox;

@@ -4,7 +4,6 @@
 
 mod addresses;
 mod congestion;
-mod table;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -19,13 +18,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use addresses::Addresses;
-pub use table::{LinkTable, Linked};
 
 use self::congestion::Congestion;
 use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::kernel::{Seat, Unwelcome};
+use crate::link_table::Linked;
 use crate::metrics::Metrics;
 use crate::nap::Nap;
 use crate::outbox::{Outbox, Queue};
