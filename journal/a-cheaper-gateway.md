@@ -132,7 +132,7 @@ So a second HTTP server inside the pump would take 505 µs to about 395 there, o
 
 ## A fifth attempt
 
-The aims were 18 µs by datagram and 220 by HTTPS, at a full gateway. **Both are missed, at 35 and about 310.**
+The aims were 18 µs by datagram and 220 by HTTPS, at a full gateway. **Both are missed, at about 36, and 295 to 350.**
 
 `examples/load.rs` now pins the gateway, and its phones work in rounds. On a machine with a load average of 110 it gave these, for one core at 20,000 tries a second, by turns.
 
@@ -163,6 +163,15 @@ jemalloc and link-time optimisation together gain 3 to 8%. We left them out, sin
 | **the whole pause from a twentieth** | 91, 92 | 85 | 451 | 37 |
 
 [The fourth attempt](#a-fourth-attempt-and-what-stands-in-the-way) refused 3 ms for such a gain. This one costs about 1, and spares the box 15%. The runs had a step at 0.04 of a core, on every thread. The code has a ramp from 0.03 to 0.05, for the pump alone.
+
+The final code was timed once more, on a less quiet host, with "Time the gateway as it is, against 0.3.0".
+
+| µs a try | 0.3.0 | now |
+|---|---|---|
+| full, with `examples/load.rs` | 51, 51, 46 | 37, 44, 34 |
+| the same, at 1,500 a second | 137, 141 | 84, 89 |
+| by HTTPS, 2,500 a second | 501, 480 | 347, 337 |
+| by HTTPS, 900 a second | 417, 404 | 387, 391 |
 
 **What is left of a full gateway's time.** Sending three datagrams takes 32%, reading three 12%, and writing to boxes 9%. So system calls alone take the aim's 18 µs, and about a third of that is the other side of loopback. MACs, the allocator and the tables of passes take 5 to 7% each.
 By HTTPS the kernel has 44%, the curves 12% and the allocator 9%. Each try has a new connection, so nothing can be resumed.

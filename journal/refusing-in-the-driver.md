@@ -93,7 +93,7 @@ It only read the code. It found no way to amplify, to loop, or to keep a privile
 
 ## Deleted
 
-"Delete the gateway's program for network drivers" took it out, with its 1,100 lines. **The target of 90% is missed: a gateway keeps a half to two thirds.**
+"Delete the gateway's program for network drivers" took it out, with its 1,100 lines. **The target of 90% is missed: a gateway keeps 44%, and a slow one 14 to 31%.**
 
 The generator had been late in every deep overload, so two things changed. [Its phones now hear their replies when their thread is behind](a-lean-generator.md#prepared-phones). And a real-time process takes two thirds of the gateway's core, in slices of 0.3 ms, so that a third of the load overloads it.
 `bench/surge/compare` in "Try a cheaper gateway with its overload mechanisms switched off, on a slowed core" ran these on an idle AMD EPYC of family 25. Each cell is one run, and none had a violation. The best rates were 5,900 to 7,200 on a near link, and at least 4,600 on the other.
@@ -107,14 +107,25 @@ The generator had been late in every deep overload, so two things changed. [Its 
 | without pacing connections | 4,700; 24 | 700; 36 | |
 | without refusing overdue opens | 3,000; 571 | | |
 
-- **The collapse has one cause.** In each run that collapsed, the thread for connections had about half of the gateway's time, and a third on the whole core. In the others it had a thirtieth or less. Phones that hear late connect, and Linux shares the core evenly, so still more hear late. A lower priority for that thread breaks the circle, and needs no privilege.
+- **Connections deepen the collapse.** In each run that collapsed, the thread for connections had about half of the gateway's time, and a third on the whole core. In the others it had a thirtieth or less. Phones that hear late connect, and Linux shares the core evenly, so still more hear late. A lower priority for that thread needs no privilege.
 - **That evidence is thin.** A run can fall either way, as the row without pacing shows, and only two runs had the lower priority.
 - **Its price, by arithmetic:** while datagrams fill a gateway's cores, HTTPS gets a tenth of them and not half. That holds in a flood of junk too.
-- **The program served a fifth to a third more than that.** Loopback charges its work to the phones, so a real card would show less.
+- **The program served a fifth to a third more than that,** at these loads. Loopback charges its work to the phones, so a real card would show less.
 - **It harmed people in a flood again,** with a punctual generator this time. Beside 18,500 junk calls a second, honest p99 was 1,320 ms with it and 770 without. It has been worse in all five pairs.
 
-So it cost three capabilities and an open way to refuse people, it was off by default, and no card had run it. A third more cores buys the same.
-No design without it can reach 90%: a try costs 35 µs and a refusal 5 or more, which leaves two thirds. A cheaper try makes that share smaller still.
+**A wrong guess.** From those two runs we expected a half to two thirds. Then we timed the final code at a full three times its best, with "Time the gateway as it is, against 0.3.0". The host was less quiet, and the generator at most 29 ms late.
+
+| tries served a second | its best | offered | served | share |
+|---|---|---|---|---|
+| a whole core, two runs | 20,700; 19,800 | 64,000 | 9,200; 8,600 | 44%; 43% |
+| a third of a core, four runs | 6,100 to 6,400 | 17,600 | 900; 1,900; 1,400; 1,400 | 14 to 31% |
+| the same on a link of 70 ms, one run | 4,200 | 14,200 | 900 | 21% |
+| 0.3.0 there; its generator was 422 ms late | 3,000 | 13,900 | 500 | 17% |
+
+Connections now stayed at a tenth of the core, but refusals took the rest. On the whole core a try cost about 45 µs and a refused person about 10, and the formula above gives 43% for that. The slowed core did worse than the formula, and we did not trace why.
+**So without a privilege 90% is out of reach, and at three times the limit the program served over twice as many.** A cheaper try only makes the share smaller.
+
+We still left it deleted, and that was close. It cost three capabilities and an open way to refuse people, it was off by default, and no card had run it. By arithmetic, half as many cores again keep gateways from being the narrow part, and the manual asks for that.
 
 ### The undecided mechanisms
 
