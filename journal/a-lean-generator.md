@@ -84,3 +84,4 @@ The first change stays, since a phone now also empties the socket if nobody has 
 A generator still falls behind when thousands of its phones shake hands.
 
 `limit` now takes `--fill` with `--programs`. It then starts the other build's servers itself, as `bench` does.
+With 0.3.0 and no `past`, every step that we saw was served. With `past = "aged"`, and three of its boxes on one core, over 90% of the first step failed in two runs. `bench` served that workload on unpinned boxes of 0.3.0. We did not trace it.
