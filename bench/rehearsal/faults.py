@@ -97,6 +97,8 @@ def script(workload: Workload, members: list[Member]) -> list[Fault]:
                 raise ValueError(f"the rehearsal cannot apply `{fault['kind']}`; teach it in server.py")
             if unknown := fault.keys() - Fields.__annotations__.keys():
                 raise ValueError(f"a fault has the unknown field `{min(unknown)}`")
+            if is_link(fault["target"]) and fault["kind"] not in CUTS:
+                raise ValueError(f"the rehearsal cannot apply a fault to `{fault['target']}`, unless it is `cut`, `mute` or `deafen`")
             start_s = phase_start + fault.get("at", 0)
             end_s, islands = min(start_s + fault["seconds"], run_s), targets(fault["target"], members, dice)
             if not all(islands):
@@ -104,6 +106,10 @@ def script(workload: Workload, members: list[Member]) -> list[Fault]:
             planned.append(Fault(len(planned), fault["kind"], fault["target"], islands, start_s, end_s, fault))
         phase_start += phase["seconds"]
     return planned
+
+
+def is_link(target: str) -> bool:
+    return target.startswith("link:")
 
 
 def hit_by(fault: Fault) -> list[Member]:
@@ -117,7 +123,9 @@ def plan(me: Member, members: list[Member], planned: list[Fault]) -> tuple[list[
         hit = hit_by(fault)
         if fault.kind in CUTS:
             stops = CUTS[fault.kind]
-            apart = {one.host for one in members for island in fault.islands if stops(me in island, one in island)}
+            # A link's first site is an island, but only as its second site sees it.
+            islands, world = (fault.islands[:1], hit) if is_link(fault.target) else (fault.islands, members)
+            apart = {one.host for one in world for island in islands if me in world and stops(me in island, one in island)}
             cuts += [Cut(fault.number, apart, fault.start_s, fault.end_s)] if apart else []
         elif me in hit and fault.kind == "restart":
             turn_s = fault.start_s + (fault.end_s - fault.start_s) * in_turn(hit, members).index(me) / len(hit)
@@ -153,6 +161,9 @@ def targets(target: str, members: list[Member], dice: random.Random) -> list[lis
     match aim:
         case "site" | "boxes":
             return [[member for member in (members if aim == "site" else boxes) if member.site == int(count)]]
+        case "link":
+            one, other = map(int, count.split("-"))
+            return [[member for member in members if member.site == site] for site in (one, other)]
         case "box" | "gateway":
             return [[(boxes if aim == "box" else members[len(boxes):])[int(number)]] for number in count.split(",")]
         case "random" | "all":

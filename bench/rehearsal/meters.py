@@ -32,7 +32,7 @@ NET_COUNTS = {
 SERVER_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
 LOG_LEADERS = re.compile(r"^hushvault_log_leader\{.*\} (\d+)", re.MULTILINE)
 # Each is added up over the logs.
-GAUGES = ("ready", "log_seated", "log_segment_bytes", "log_ledger_bytes", "log_memory_bytes", "disk_free_bytes", "rebuild_seconds_left")
+GAUGES = ("ready", "whole", "log_seated", "log_segment_bytes", "log_ledger_bytes", "log_memory_bytes", "disk_free_bytes", "rebuild_seconds_left")
 NAP_S = 0.01
 LONGEST_STALL = "longest stall, ms"
 

@@ -74,6 +74,7 @@ class Run:
         words += ["--account-scale", scale, "--mistyped", self.options.mistyped]
         # Release 0.1.0 has neither option.
         words += [f"--{name}={share}" for name in ("young", "bare") if (share := getattr(self.options, name))]
+        words += ["--lean"] if self.options.lean else []
         self.hushvault("fill", self.options.workload, *words, "--boxes", *number)
 
     def hear(self, name: str) -> Any:
