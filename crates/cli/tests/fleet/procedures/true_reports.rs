@@ -333,6 +333,25 @@ async fn no_order_is_drafted_on_the_word_of_an_emptied_box_alone() {
 }
 
 #[test]
+fn the_rehearsal_breaks_a_link_only_between_its_sites_and_in_its_direction() {
+    let dir = TempDir::new().unwrap();
+    let script = r#"
+import faults
+members = list(faults.members_of([{"boxes": [it], "gateways": []} for it in "abc"]))
+for kind, stopped in ("cut", ["ab", "ba"]), ("mute", ["ab"]), ("deafen", ["ba"]):
+    phase = {"seconds": 1, "fault": [{"kind": kind, "target": "link:0-1", "seconds": 1}]}
+    script = faults.script({"seed": 1, "phase": [phase]}, members)
+    got = [me.host + to for me in members for cut in faults.plan(me, members, script)[1] for to in cut.hosts]
+    assert got == stopped, (kind, got)
+"#;
+    fs::write(dir.path().join("links.py"), script).unwrap();
+    let rehearsal = repository("bench/rehearsal");
+    let command = format!("PYTHONPATH='{}' python3 -B links.py", rehearsal.display());
+    let output = Desk::at(dir.path()).run(&command);
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn the_rehearsal_refuses_a_fault_that_it_would_not_apply() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());
