@@ -4,6 +4,8 @@
 
 **How it showed.** In [both](../the-target-again.md) [runs](../the-target-a-third-time.md) on separate machines, two sites died under 75,000 tries a second. Of that phase's recoveries 0.24% and 0.17% reached their deadline, with a majority up. On the even map none did.
 
+On slower, crowded machines [the storm did not recover from the deaths at all](../the-target-a-fourth-time.md#1-the-storm-missed), and 31 and 39% failed. There the nine boxes' limit was 47,000. At peak on 45 boxes the same deaths cost 1 and 9 recoveries, in two runs.
+
 **Cause.** Not traced. The orphaned logs had leaders after 1.1 s, but for two seconds a third of the calls were served, and the nine boxes that were left had almost no CPU to catch up with.
 The sites die 2 s into the load, when this map is slow even with no fault. A run in which they die later would part the two.
 
