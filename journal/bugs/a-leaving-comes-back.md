@@ -22,3 +22,11 @@ Mended in format 7.
 **Cost.** One more commit for each record that moves, and at most 27 bytes of its head meanwhile. If a change completes the leaving, a late retry of the first enrollment hears `moved`, and a fleet with no named successor counts no deletion.
 
 **Tests.** `no_copy_is_ended_while_an_order_could_bring_its_uncommitted_leaving_back` and the two after it. [The model](../../crates/check/tests/check/moving/rollbacks.rs) now has such copies, and finds `ChangesWhatIsAnnounced` and `IdentifiesAnAnnouncedLock`. No test of real processes cuts a leader off at that entry.
+
+## An independent review
+
+**The same loss was still there, by way of the fix.** A leader that is cut off can log an announcement and then a change. Neither is committed, so the other boxes go on with no announcement. An order that chooses that copy applies both in their own era, and the record leaves for a copy that may be gone.
+
+A write to an announced record is now void unless the head that it carries has the same announcement. Its box then proposes it again, so the rule is as for the leaving itself. `a_change_that_was_proposed_before_the_announcement_was_committed_makes_nothing_leave` failed without that. The model takes an announcement for committed, and so cannot show it.
+
+**An announcement does not lapse within its era.** If its box and its phone both die, a change makes the record leave however much later it comes. So a successor must not be given up while it has parked copies.

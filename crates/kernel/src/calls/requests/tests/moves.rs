@@ -856,6 +856,27 @@ fn no_copy_is_ended_while_an_order_could_bring_its_uncommitted_leaving_back() {
     }
 }
 
+/// A leader that is cut off can log both, and the other boxes then go on with neither.
+#[test]
+fn a_change_that_was_proposed_before_the_announcement_was_committed_makes_nothing_leave() {
+    let writes: [fn(&Bench) -> Operation; 2] = [|it| it.writing(1, RIGHT), |it| it.resetting(1)];
+    for write in writes {
+        let mut bench = with_entries_of_a_leaving(0);
+        let announcement = Move {
+            account: account(),
+            step: Step::Announce(TO, 1),
+            may_evict: false,
+            order: [0, 1, 2, 3, 4],
+        };
+        bench.propose(HOME, Command::Move(announcement));
+        bench.request(write(&bench));
+        bench.commit(HOME);
+        assert_eq!(bench.head().in_force(), Ok(1));
+        bench.commit(HOME);
+        assert!(bench.head().has_left());
+    }
+}
+
 #[test]
 fn an_announced_record_is_served_and_the_feed_shows_nothing_until_a_change_makes_it_leave() {
     let mut bench = with_entries_of_a_leaving(2);
