@@ -30,3 +30,5 @@ Mended in format 7.
 A write to an announced record is now void unless the head that it carries has the same announcement. Its box then proposes it again, so the rule is as for the leaving itself. `a_change_that_was_proposed_before_the_announcement_was_committed_makes_nothing_leave` failed without that. The model takes an announcement for committed, and so cannot show it.
 
 **An announcement does not lapse within its era.** If its box and its phone both die, a change makes the record leave however much later it comes. So a successor must not be given up while it has parked copies.
+
+**On real processes,** the tool of 0.3.0 moved 335 accounts between two fleets of five boxes, some from two devices at once, while phones and boxes were killed. In one run three boxes of each fleet were of 0.3.0. Another left announcements standing, and 15 changes, resets, new keys and erasures each made one leave and then took effect in the new fleet. Every key and count was right. Those boxes lacked the rule above, and no run had TPMs, a rollback or other load.
