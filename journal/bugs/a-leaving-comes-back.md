@@ -31,4 +31,4 @@ A write to an announced record is now void unless the head that it carries has t
 
 **An announcement does not lapse within its era.** If its box and its phone both die, a change makes the record leave however much later it comes. So a successor must not be given up while it has parked copies.
 
-**On real processes,** the tool of 0.3.0 moved 335 accounts between two fleets of five boxes, some from two devices at once, while phones and boxes were killed. In one run three boxes of each fleet were of 0.3.0. Another left announcements standing, and 15 changes, resets, new keys and erasures each made one leave and then took effect in the new fleet. Every key and count was right. Those boxes lacked the rule above, and no run had TPMs, a rollback or other load.
+**On real processes,** the tool of 0.3.0 made moves of 335 accounts between two fleets of five boxes, some from two devices at once, while phones and boxes were killed. In one run three boxes of each fleet were of 0.3.0. Another left announcements standing, and 15 changes, resets, new keys and erasures each made one leave and then took effect in the new fleet. Every key and count was right. Those boxes lacked the rule above, and no run had TPMs, a rollback or other load.
