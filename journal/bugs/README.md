@@ -381,6 +381,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Three boxes that were down passed for failing links](down-boxes-pass-for-a-stall.md)
 - [Bypasses deepened a shortage of CPU](copies-feed-a-shortage.md)
 - [False bypasses held up the elections after two sites died](false-bypasses-hold-up-an-election.md)
+- [Refusals of one pre-vote spoiled the next](stale-refusals-spoil-a-pre-vote.md)
 - [A resting box dropped other boxes' complaints](a-resting-box-drops-complaints.md)
 - [A short stall ended in refusals, with CPU to spare](a-stall-ends-in-refusals.md)
 - [Everyone stopped when only one site reached the others](hub-says-no-majority.md)

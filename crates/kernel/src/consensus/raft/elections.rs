@@ -102,6 +102,18 @@ impl Node {
         }
     }
 
+    /// A refusal may answer an earlier pre-vote, from before a dead leader's last entries arrived. Raft cannot tell, and
+    /// would go by each voter's first answer.
+    pub fn forget_refused_pre_votes(&mut self) {
+        if self.raw.raft.state == StateRole::PreCandidate {
+            let voters = self.raw.raft.mut_prs();
+            let answers = voters.votes().clone();
+            voters.reset_votes();
+            let grants = answers.into_iter().filter(|(_, is_granted)| *is_granted);
+            grants.for_each(|(id, _)| voters.record_vote(id, true));
+        }
+    }
+
     /// A follower misses its leader after so many ticks of silence. Raft alone would wait the whole timeout.
     pub fn miss_the_leader_after(&mut self, ticks: usize) {
         if self.leader().is_some() && !self.leads() && self.raw.raft.election_elapsed >= ticks {

@@ -260,6 +260,7 @@ impl Node {
         };
         // Raft reports messages from nodes that it no longer knows, which need nothing done.
         let _ = self.raw.step(frame.into());
+        self.forget_refused_pre_votes();
         let taken = self
             .raw
             .snap()

@@ -5,7 +5,9 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::fleet::{Member, SECOND, Shape};
 use super::laggards::SMALL;
+use crate::base::hardware::Position;
 use crate::consensus::context::host::{Effect, Host};
+use crate::consensus::frames::{Kind, RaftFrame};
 use crate::fixtures::incarnation;
 
 /// How many ticks a box waits before it stands again, each time that all others have turned it down.
@@ -90,4 +92,29 @@ fn a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again()
         (0..10).for_each(|_| exchange(&mut up));
         assert!(up[candidate].log.consensus.leads());
     }
+}
+
+/// See `journal/bugs/stale-refusals-spoil-a-pre-vote.md`.
+#[test]
+fn refusals_of_an_earlier_pre_vote_do_not_count_against_the_next() {
+    let [mut member, ..] = three_of_five();
+    let node = &mut member.log.consensus.node;
+    node.raw.campaign().unwrap();
+    let term = node.raw.raft.term;
+    for (voter, reject) in [(1, true), (2, true), (3, true), (1, false), (2, false)] {
+        assert_eq!(node.raw.raft.state, StateRole::PreCandidate);
+        node.step(RaftFrame {
+            era: node.era,
+            order: node.order,
+            from: incarnation(voter, 0, 0),
+            to: incarnation(0, 0, 0),
+            term: term + u64::from(!reject),
+            at: Position::GENESIS,
+            commit: Position::GENESIS,
+            backed: false,
+            saved: 0,
+            kind: Kind::RequestVoteResponse { pre: true, reject },
+        });
+    }
+    assert_eq!(node.raw.raft.state, StateRole::Candidate);
 }
