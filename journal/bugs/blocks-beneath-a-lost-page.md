@@ -23,3 +23,7 @@
 Nor does a box that was loaded anew learn of all that was erased while it was away, so its earlier blocks kept such a record until the next rotation. [A rescue](lost-page-keeps-every-key.md) now waits for no rotation: those blocks go once all boxes agree that the page is lost, and the segment that takes their rows is purged like a peer's. While some box is down they cannot agree. The store's tests of a rescue now run with no rotation too. None follows an erased record through it, and a draft in the simulator passed without the fix, so we dropped it. `boxes_whose_rescues_differ_agree_on_their_holes_again` then failed, since the blocks that it takes away had been rescued already. It now holds the boxes' checks back until it has taken them, and demands the same.
 
 **Tests.** `so_are_those_that_a_start_has_not_replayed`, which now takes the spare segments first, as a repair does: 14 of its 45 records were in one of those. Also `a_lender_that_restarts_purges_all_that_it_had_kept_in_bounded_steps` and `a_start_lists_no_block_of_another_history_for_its_purges`.
+
+## An independent review
+
+With no rotation, a rescue can take the damaged segment's own name, and so write over its file with the same key and nonces. The store's test does so. The cipher is GCM-SIV for such repeats. The names are equal only if blocks that have just opened span that whole segment, and those stay until the new file is written. So by reading, a power cut then loses nothing. Nobody has staged one.
