@@ -1,6 +1,6 @@
 # A box's memory keeps rising under a steady load
 
-**This is open.** Three bounded tables explain the rise in live bytes. No run has yet shown that resident memory levels off on the release's allocator.
+**This is open.** Three bounded tables explain the rise in live bytes. On the release's allocator it was level for a quarter of an hour once they were full, which is too short to rule out a slow rise.
 
 **How it showed.** A reduced soak of 15 boxes failed its limit: the largest box went from 31,696 KiB to 59,612, and 57,272 was allowed. Release 0.2.0 grew as much.
 
@@ -35,3 +35,19 @@ We had overlooked the last two tables. The three make 97% of the rise in live by
 **The soak is mended.** A box now reports the size of those tables. The soak subtracts that from each box's resident memory, but never more than their bounds. Its limit for the rest is unchanged.
 
 **Test.** `a_table_excuses_its_own_size_and_no_more_than_its_bound`, for the soak's limit. The rise itself has none in CI, since it takes hours.
+
+## An hour on jemalloc
+
+Three boxes of `dc6ddb20` held 5 million accounts, under `bench/size --sites 1,1,1 --seconds 190 --rate-scale 0.05` with calm scenes back to back. That is 1,590 calls a second, with pauses of about a minute.
+The 15 scenes that ended had 4.5 million calls and no violation. 64 calls failed, all in the first. Other work shared the four cores, and in the worst scenes the p99 was 1 to 6 s. A first try, at 3,800 a second, starved and was ended.
+
+In MiB, over the three boxes and the minute before:
+
+| minute | 10 | 20 | 30 | 40 | 45 | 50 | 55 | 60 | 63 |
+|---|---|---|---|---|---|---|---|---|---|
+| resident, least | 124 | 151 | 215 | 235 | 272 | 272 | 263 | 271 | 254 |
+| resident, most | 138 | 167 | 224 | 284 | 286 | 285 | 280 | 283 | 338 |
+| the three tables, most | 56 | 85 | 104 | 128 | 133 | 142 | 143 | 144 | 144 |
+| the rest, mean | 82 | 79 | 120 | 137 | 152 | 140 | 132 | 138 | 146 |
+
+The tables stopped growing at minute 50, and resident memory was level from minute 45 to 60. **The rest did not rise with the calls, but in steps,** in scenes in which the machine stalled, and kept most of each. The last reading has such a step on one box. We did not trace what holds that memory. A run of some hours on quiet cores would settle it.
