@@ -28,7 +28,7 @@ Calm running takes 228,000 advances in ten years and the ration allows 210,000, 
 **Test.** `a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years` and `a_log_whose_every_leader_is_cut_off_leaves_a_tpm_for_ten_years`, unchanged but for now passing, and `a_box_whose_logs_are_kept_apart_rations_its_advances_and_yet_votes_when_it_is_needed`.
 
 **Still open.** The rest is itself a loss of service, and `a_box_that_has_overdrawn_its_ration_is_back_within_minutes` is expected to fail. [It once never ended.](rested-tpm-never-returns.md)
-`long_cuts_beside_elections_with_no_pause_leave_a_tpm_for_ten_years` is expected to fail too. It comes to 630,901 writes if each leader is cut off 10 ms after the last cut has healed.
+`long_cuts_beside_endless_elections_leave_a_tpm_for_ten_years` is expected to fail too, until both of these paces are bearable. It comes to 630,901 writes if each leader is cut off 10 ms after the last cut has healed.
 With a pause of 100 ms it was once 462,692, and is now 504,957, which is one more advance in the scene. So that pace misses ten years too, by 1%. The change that added the advance is not traced; it is not the latest to elections or bypasses.
 `long_cuts_beside_endless_elections_leave_a_tpm_for_nine_years` keeps it from getting much worse.
 Before elections were made quicker those were 631,145 and 504,788, and pauses of 300 to 1,000 ms gave 420,000 to 463,000.

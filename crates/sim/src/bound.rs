@@ -249,12 +249,15 @@ mod tests {
         assert!(writes / 10 * 9 < 500_000, "{writes} writes");
     }
 
+    /// Both paces miss ten years. The slower is too near the line to be an expected failure by itself.
     #[test]
     #[ignore = "slow"]
     #[should_panic(expected = "known issue")]
-    fn long_cuts_beside_elections_with_no_pause_leave_a_tpm_for_ten_years() {
-        let writes = writes_with_endless_elections(millis(10));
-        assert!(writes < 500_000, "known issue: {writes} writes");
+    fn long_cuts_beside_endless_elections_leave_a_tpm_for_ten_years() {
+        for pause in [10, 100] {
+            let writes = writes_with_endless_elections(millis(pause));
+            assert!(writes < 500_000, "known issue: {writes} at {pause} ms");
+        }
     }
 
     /// In ten years, if each leader of log 0 is cut off this long after the last cut has healed.

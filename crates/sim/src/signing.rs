@@ -3,6 +3,7 @@
 //! A storm seldom comes to this, and stops restarting boxes once the new era has an entry.
 
 use hushvault_kernel::hardware::Chip;
+use hushvault_kernel::order::OrderError;
 use hushvault_kernel::{LOGS, Tuning, vouch};
 use rayon::prelude::*;
 
@@ -117,4 +118,65 @@ fn one_signing_outlasts_restarts_of_any_minority_at_any_moment() {
     let outcome = |seed| try_out(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     let lone_openers = (0..100).into_par_iter().filter(|it| outcome(*it)).count();
     assert!(lone_openers > 0);
+}
+
+/// The vault serves under an order. Its host then cuts off three that it names, so that they seem to wait for it.
+fn use_again(seed: u64) -> Checked {
+    let tpm = seed % 2 == 1;
+    let mut world = World::with_plan(seed, Options { tpm, ..FIVE }, |plan| {
+        (plan.tuning, plan.faults_before_opening, plan.probe_at) = Default::default();
+    });
+    world.open_first()?;
+    world.schedule_calls(12, millis(300));
+    world.run_for(millis(300))?;
+    (0..5).for_each(|index| world.kill(index));
+    let old_disks = [3, 4].map(|index| (index, world.machines[index].hardware.image()));
+    (0..5).try_for_each(|index| world.start(index))?;
+    world.run_for(millis(500))?;
+    assert!(world.reopen());
+    let signed = world.custodians.unspent().last().cloned().unwrap();
+    world.demand("the vault stayed closed", |it| it.all_ready())?;
+    world.schedule_calls(12, millis(300));
+    world.run_for(seconds(1))?;
+
+    let submit = |world: &mut World, it| world.process(it).engine.vault.submit(signed.clone());
+    for (index, image) in old_disks {
+        world.kill(index);
+        if seed % 4 < 2 {
+            world.machines[index].hardware.restore(image);
+            world.machines[index].tampered = Some(Tampered::SetBack);
+        }
+    }
+    let ways = [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)];
+    world.network.cut(&ways);
+    world.run_for(seconds(5))?;
+    for index in [3, 4] {
+        world.start(index)?;
+        assert_eq!(submit(&mut world, index), Err(OrderError::Spent));
+    }
+    let end = world.now() + seconds(2);
+    while [3, 4].map(|index| submit(&mut world, index)) != [Ok(()); 2] {
+        assert!(world.now() < end, "they never took it");
+        world.run_for(millis(1))?;
+    }
+    assert!((0..3).all(|index| submit(&mut world, index) == Err(OrderError::Spent)));
+
+    // The vault closes, while those two hold the order.
+    world.kill(0);
+    world.start(0)?;
+    world.heal(&ways);
+    let serves = |world: &World| world.statuses().iter().any(|it| it.ready);
+    for _ in 0..25 {
+        (0..5).for_each(|index| _ = submit(&mut world, index));
+        assert!(!world.run_until(seconds(1), serves)?, "it opened again");
+    }
+    assert!(world.reopen());
+    world.demand("a new order did not open it", |it| it.all_ready())?;
+    world.check_history()
+}
+
+#[test]
+fn boxes_that_take_a_spent_order_to_supply_a_copy_open_nothing_with_it() {
+    let run = |seed| use_again(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    (0..4).into_par_iter().for_each(run);
 }

@@ -167,6 +167,9 @@ impl Host {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use hushvault_box::FileDisk;
+    use hushvault_kernel::hardware::Disk;
+
     use super::*;
 
     /// Writes its argument at the start of a file and syncs it, unless it begins with a dash. Or it removes the file, or
@@ -272,5 +275,65 @@ mod tests {
                 .unwrap()
                 > 1 << 40
         );
+    }
+
+    /// A box syncs a new file and its folder side by side. The test runs itself on the bad host, where the next sync of
+    /// each file fails. There it spends that failure on all but the last file, or on all but the folder.
+    #[test]
+    #[ignore = "slow"]
+    fn a_box_reports_either_failed_sync_of_a_new_file_and_a_good_one_outlasts_a_power_cut() {
+        const DEED: &str = "HUSHVAULT_TEST_DEED";
+        let names = ["alone", "first", "last"].map(String::from);
+        if let Ok(deed) = std::env::var(DEED) {
+            if deed == "start" {
+                return;
+            }
+            let mut disk = FileDisk::open(Path::new("disk")).unwrap();
+            (names.iter()).for_each(|it| disk.write(it, 0, b"kept").unwrap());
+            for name in [".", "alone", "first", "last"] {
+                let file = File::open(Path::new("disk").join(name)).unwrap();
+                let is_spared = deed.split(' ').any(|it| it == name);
+                assert!(is_spared || file.sync_all().is_err());
+            }
+            let results = match deed.starts_with("together") {
+                true => disk.sync_each(&names[1..]),
+                false => vec![disk.sync(&names[0])],
+            };
+            let good = Vec::from_iter(results.iter().map(Result::is_ok));
+            return println!("synced {good:?}");
+        }
+        let dir = tempfile::TempDir::new().unwrap();
+        let home = dir.path().canonicalize().unwrap();
+        let host = Host::new(&build(&home).unwrap(), home.clone(), Hosts::LosingPower).unwrap();
+        let (call, error, lasts) = (DiskCall::Sync, Errno::IO, false);
+        (host.set_disk_fault(Some(DiskFault { call, error, lasts }))).unwrap();
+        let run = |deed: &str| {
+            let mut again = Command::new(std::env::current_exe().unwrap());
+            again.args(["--ignored", "--nocapture", "either_failed_sync"]);
+            host.preload(again.env(DEED, deed).current_dir(&home));
+            let output = again.output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            String::from_utf8(output.stdout).unwrap()
+        };
+        for (deed, files, good) in [
+            ("singly", &names[..1], &[true][..]),
+            ("singly .", &names[..1], &[false]),
+            ("singly alone", &names[..1], &[false]),
+            ("together", &names[1..], &[true, true]),
+            ("together .", &names[1..], &[false, false]),
+            ("together last", &names[1..], &[true, false]),
+        ] {
+            for seed in 0..8 {
+                assert!(run(deed).contains(&format!("synced {good:?}")), "{deed}");
+                host.cut_power(seed).unwrap();
+                run("start");
+                for (name, _) in files.iter().zip(good).filter(|(_, it)| **it) {
+                    let left = fs::read(home.join("disk").join(name)).ok();
+                    assert_eq!(left.as_deref(), Some(&b"kept"[..]), "{deed}");
+                }
+                fs::remove_dir_all(home.join("disk")).unwrap();
+                host.forget_writes().unwrap();
+            }
+        }
     }
 }

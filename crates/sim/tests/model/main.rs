@@ -157,7 +157,10 @@ fn two_orders_and_a_restart_lose_nothing() {
 #[test]
 #[ignore = "slow"]
 fn one_order_outlasts_a_failed_ballot_and_opens_the_vault_once() {
-    assert_safe(ONE_SIGNING, &[SECOND_BALLOT, HONEST_REOPENING]);
+    assert_safe(
+        ONE_SIGNING,
+        &[SECOND_BALLOT, HONEST_REOPENING, SPENT_BOX_SUPPLIES],
+    );
 }
 
 #[test]
@@ -320,6 +323,16 @@ mod larger {
             },
             &[REOPENED_TWICE, HONEST_REOPENING],
         );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_box_that_opened_a_copy_and_restarted_may_open_it_again_under_that_order() {
+        let scope = Scope {
+            restarts: 1,
+            ..ONE_SIGNING
+        };
+        assert_safe(scope, &[SECOND_BALLOT, SPENT_BOX_SUPPLIES]);
     }
 
     #[test]

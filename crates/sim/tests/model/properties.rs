@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, VaultBox};
 use crate::log::Command;
 use crate::scope::{Scope, Warrant};
 
@@ -15,6 +15,7 @@ pub const OPENS_ONCE: &str = "one order lets one era commit";
 pub const STAYS_CLOSED: &str = "with no order, nothing opens after a majority has restarted";
 
 pub const SECOND_BALLOT: &str = "the second era commits, and the first never did";
+pub const SPENT_BOX_SUPPLIES: &str = "a box whose chip shows the order spent opens its next ballot";
 pub const LOCKED: &str = "a try is refused as locked";
 pub const RETRY_ANSWERED: &str = "a retry is answered";
 pub const KEY_AFTER_A_WRONG_TRY: &str = "a right try succeeds after a wrong one";
@@ -52,6 +53,7 @@ pub fn all() -> Vec<Property<Scope>> {
         Property::sometimes(SECOND_BALLOT, |_, fleet| {
             !committed_in(fleet, 1) && committed_in(fleet, 2)
         }),
+        Property::sometimes(SPENT_BOX_SUPPLIES, a_spent_box_supplies),
         Property::sometimes(LOCKED, |_, fleet: &Fleet| fleet.answers.locked),
         Property::sometimes(RETRY_ANSWERED, |_, fleet: &Fleet| {
             fleet.answers.retry_answered
@@ -108,6 +110,15 @@ fn untouched_disks_satisfy_every_chip(fleet: &Fleet) -> bool {
 
 fn committed_in(fleet: &Fleet, era: u8) -> bool {
     fleet.committed.iter().any(|(_, term)| term.era == era)
+}
+
+/// It alone has opened the second era, though its chip's mark is of the first. It has restarted, if any box may.
+fn a_spent_box_supplies(scope: &Scope, fleet: &Fleet) -> bool {
+    let has_opened = |own: &&VaultBox| own.node.opened && own.node.term.era == 2;
+    let mut openers = fleet.boxes.iter().filter(has_opened);
+    let is_spent =
+        |own: &VaultBox| own.incarnation == scope.restarts && own.chip.mark.term.era == 1;
+    openers.next().is_some_and(is_spent) && openers.next().is_none() && committed_in(fleet, 0)
 }
 
 fn swapped_in(fleet: &Fleet, era: u8) -> bool {

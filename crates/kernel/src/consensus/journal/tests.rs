@@ -203,6 +203,25 @@ fn a_power_cut_that_spoils_the_blocks_being_written_spares_all_that_was_acknowle
     assert_eq!((found.copies[0], found.is_stale()), (at(2, 5), false));
 }
 
+/// Frames are read by whole blocks. Here they end anywhere in a block, and some span two.
+#[test]
+fn a_bad_sector_costs_no_write_that_ended_before_its_block() {
+    let mut journal = open(MemoryDisk::default(), MemoryChip::default(), 1);
+    let (mut ends, mut next) = (Vec::new(), 2);
+    for (frames, entries) in [(1, 1), (300, 1), (3, 2000), (40, 37), (1, 1)] {
+        let firsts = (0..frames).map(|it| next + it * entries);
+        let edits = Vec::from_iter(firsts.map(|it| edit(2, it..=it + entries - 1)));
+        journal.write(0, &edits, &[]).unwrap();
+        next += frames * entries;
+        ends.push((journal.current.as_ref().unwrap().head.offset, next - 1));
+    }
+    for (offset, index) in ends {
+        let disk = FailingDisk::with_bad_sectors(MemoryDisk(journal.disk.0.clone()), offset);
+        let found = open(disk, MemoryChip::default(), 2).found();
+        assert_eq!(found.copies[0], at(2, index));
+    }
+}
+
 #[test]
 fn a_segment_is_removed_only_once_another_holds_a_copy_as_fresh() {
     let mut journal = reopened(|_| ());
