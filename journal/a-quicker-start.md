@@ -42,3 +42,15 @@ Five boxes went through 80 faults in 100 s, at 150 calls a second, on four cores
 
 None of those closed the vault without need. Five other runs shared their cores with the simulator, and their generators were 0.6 to 3.7 s late. Four, at 100 ms, failed 15 to 33% of owed calls, and three of them closed the vault. The one at 20 ms failed 21. So on such disks a shortage of CPU still breaks the soak. The run with no delay was starved with them, and passed.
 **Seed 3 fails, before and after, and not for its syncs.** It sets the clocks of three boxes of five back by two hours. Once all three are up, the fleet follows them, and denies the calls of two seconds as dated ahead. No such fault reaches a majority of 45.
+
+## An independent review
+
+It broke no promise, and changed no box.
+
+- **Syncs.** No caller renames a file of the store, or acts before both syncs have returned. A new test fails each of the two in turn, and cuts the power after each success. Another puts a bad sector behind each write of a journal.
+- **Power cuts.** Five real boxes on stand-ins, with 40 ms more for each sync, had wipes, an old disk and eight power cuts, four of them of the whole fleet. Some fell within 3 s of a start. The checker found no violation in 28,431 calls.
+- **The early swap,** by reading. A fit box has applied the commit that made it a learner, and so all that came before its start. Any living majority of the old voters is one of the new.
+- **[One signing.](bugs/second-signing.md#the-box-that-opened-a-copy-restarts)** The model allowed the new ballot already, but no scope had one order and a restart. That scope has 28,864,370 states, reaches the case, and breaks nothing. In a new scene of the simulator two boxes take a spent order, with and without old disks, and the vault stays closed.
+- **A roll from 0.3.0,** back, forward again and into format 7 failed none of 24,006 calls. The script then stopped, since its own generator started too late. It now allows 12 s for that, not 5.
+
+No TPM ran but the simulator's.
