@@ -52,5 +52,6 @@ It broke no promise, and changed no box.
 - **The early swap,** by reading. A fit box has applied the commit that made it a learner, and so all that came before its start. Any living majority of the old voters is one of the new.
 - **[One signing.](bugs/second-signing.md#the-box-that-opened-a-copy-restarts)** The model allowed the new ballot already, but no scope had one order and a restart. That scope has 28,864,370 states, reaches the case, and breaks nothing. In a new scene of the simulator two boxes take a spent order, with and without old disks, and the vault stays closed.
 - **A roll from 0.3.0,** back, forward again and into format 7 failed none of 24,006 calls. The script then stopped, since its own generator started too late. It now allows 12 s for that, not 5.
+- **Overload** did not confirm that full boxes rest. Five boxes were short of CPU, and a link was cut in their sixth second of overload. Two of them still began a bypass. Their generator was up to 7 s late, so gateways may have kept them from being full. No answer was wrong in 91,200 calls.
 
 No TPM ran but the simulator's.
