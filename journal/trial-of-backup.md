@@ -41,3 +41,37 @@ Four finds were harmless:
 ## What it did not try
 
 Moves, passkeys, browsers, Kotlin and Swift. Rust ran only the shared cases. There was no power cut, no really full disk, no rollback of the fleet, no fleet of 0.3.0, and no hostile gateway beyond delay and loss. The trial's scripts are not kept.
+
+## A second trial
+
+Another newcomer built a Node app from the rewritten guide, and then read the changes that the first trial had caused. The fleets had three real boxes each, and cheap stretching.
+
+**No device lost a key, and no `status` gave a wrong one. But a move spent a guess that nobody had typed, and `startOver` destroyed a backup that the guide said it would spare.** Both need a move and a second device.
+
+| find | now |
+|---|---|
+| [A `restore` during a move repeated a password that another device had just replaced.](bugs/move-repeats-a-replaced-password.md) | Mended in both libraries. |
+| [`startOver` took a new password in the new fleet for the old one with the same version.](bugs/start-over-destroys-a-newer-backup.md) This was found by reading, and then shown. | Mended in both. |
+| [With no home, the anchor went to the temporary folder.](bugs/anchor-in-a-shared-folder.md) | Mended in both. |
+| `turnOn` and `startOver` change the password on a device that has the key, but the guide asked for an unlocked device only before `changePassword`. | The guide says so. |
+| The guide named neither a store's methods, nor TypeScript's options, nor where they go. `deadline` was silently ignored. | It names them. |
+| A move by another device, or a rollback, gives `changed_elsewhere`. A rollback that loses a moved account gives `bad_call`. The guide blamed a new password, and the app. | It names those causes. |
+
+These are left:
+
+- The store's item has no checksum. A changed digit in `confirmed` makes `status` refuse, but one in `keys` makes that call give a wrong key, which opens nothing.
+- A recovery code that is typed as the password costs a guess.
+- The default anchor is 40 bytes, named by a hash of the fleet and the account. Other users of the machine may read it, and so test which names have a try without a verdict. It stays until that account's next verdict, so an outage leaves one for each account that a server tried. Node has no `for_many_devices`.
+- After another code is entered over the right one, `status` gives `no_key`, though `changePassword` works.
+
+It also tried 70 kills, 10 races each of `turnOn`, `changePassword` and `startOver`, three processes on one store, paused boxes, 12 spellings of a code, 221 damaged items, a store that fills at each write, and rollbacks of five accounts. An `Account` worked with no home, and with one that cannot be written. The examples of 0.3.0 still compile, in Rust and TypeScript.
+
+Three tests had been changed:
+
+| test | verdict |
+|---|---|
+| Two changes that race | It is stricter. |
+| The two fleets' table | The library is right to give up on a silent fleet. But any call of 2 s was excused from discarding an outdated copy, so on a slow machine nothing checked that. Such a cell now runs again under a new name, and fails unless the call itself discards it. |
+| The example page | No test had a second tab any more. One from before a new start now changes the password, and the new key must stay. |
+
+It did not try TPMs, a power cut, a read-only mount, passkeys by hand, Swift, or a hostile gateway.

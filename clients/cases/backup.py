@@ -5,6 +5,7 @@ import argparse
 import contextlib
 import functools
 import hashlib
+import itertools
 import json
 import shlex
 import signal
@@ -391,6 +392,46 @@ def a_move_that_stops_after_its_copy_is_finished_with_no_password(home):
     wait_until(lambda: device.done("status") and home.person.vault("status") == "active 10", "the move ends")
     device.start().expect(f"done {kills.KEY} 10", "status")
     device.expect("done", "check_password", PASSWORD)
+
+
+@case
+def a_move_never_tries_a_password_that_another_device_has_replaced(home):
+    """The other device changes it before each of the call's requests in turn, from the one after the key has come."""
+    name, key, code = home.person.name, *(VECTORS["codes"][0][it] for it in ("key", "code"))
+    for number in itertools.count():
+        home.person = Person(f"{name} {number}", home.person.fleet, home.old)
+        same(home.old.rust("enroll", home.person.name, password=PASSWORD, key=key), "enrolled 10")
+        first, second = home.device(), home.device()
+        second.done("restore_with_code", code)
+        steps, changes = itertools.count(), []
+
+        def on_step(kind, _, first=first, second=second, steps=steps, number=number, changes=changes):
+            if kind == "finish" and kills.stored_keys(first) and next(steps) == number:
+                changes.append(second.done("change_password", NEW_PASSWORD))
+
+        first.on_step = on_step
+        first.expect(f"done {key} 10", "restore", PASSWORD)
+        first.on_step = lambda *_: False
+        if not changes:
+            assert number >= 4, "the steps were not seen"
+            return first.expect(f"done {key} 10", "status")
+        first.expect("restore changed_elsewhere", "status")
+        second.expect(f"done {key} 10", "status")
+        first.close_the_app()
+        second.close_the_app()
+
+
+@case
+def starting_over_spares_a_password_that_has_the_same_version_in_another_fleet(home):
+    home.person.old = home.old
+    kills.on_in_the_old_fleet(first := home.device())
+    same(home.old.rust("reset_password", home.person.name, key=kills.KEY, new_password=NEW_PASSWORD), "changed")
+    first.expect("restore no_key", "status")
+    second = home.device()
+    second.done("restore", NEW_PASSWORD)
+    second.done("change_password", kills.LAST_PASSWORD)
+    first.expect("restore newer_backup", "start_over", PASSWORD)
+    first.expect(f"done {kills.KEY} 10", "restore", kills.LAST_PASSWORD)
 
 
 @case

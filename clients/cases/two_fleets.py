@@ -41,6 +41,8 @@ CALLS = {
 }
 # How long a library waits for the new fleet, once the old one has the account.
 NEW_FLEETS_SAY_S = 2
+# Of a cell whose call has run out of that wait.
+MOST_RUNS = 5
 # The others go the way of `recover`.
 IN_AN_OUTAGE = ("recover", "enroll", "delete", "generation")
 
@@ -231,8 +233,11 @@ def hold_the_rest(relay: Relay, answer: bytes) -> bytes:
     return answer
 
 
-def check(name: Name, phone: Phone | None, row: Row, call: str, trouble: str) -> None:
-    """`trouble` is the fleet that is down, or `scope` for tokens that allow only the status."""
+def check(name: Name, phone: Phone | None, row: Row, call: str, trouble: str) -> bool:
+    """`trouble` is the fleet that is down, or `scope` for tokens that allow only the status.
+
+    False if the call may have found the new fleet silent, which is not the cell's case.
+    """
     for step in row.history.split():
         getattr(name, step)()
     down = {"sites": [[{"url": "http://127.0.0.1:1"}]]}
@@ -257,13 +262,15 @@ def check(name: Name, phone: Phone | None, row: Row, call: str, trouble: str) ->
     was_slow = time.monotonic() - began >= NEW_FLEETS_SAY_S
     same(got.split()[: len(expected.split())], expected.split())
     if trouble:
-        return
+        return True
     leaves, in_the_new = row.leaves.get(call, row.leaves["*"]), name.held_by(name.new)
     # A call that has waited that long may leave an outdated copy for the next to discard.
-    if was_slow and in_the_new == "copy" and leaves.endswith("free"):
+    has_given_up = was_slow and in_the_new == "copy" and leaves.endswith("free")
+    if has_given_up:
         wait_until(lambda: app.ask("status") and name.held_by(name.new) == "free", "a later call discards the copy")
         in_the_new = "free"
     same(f"{name.held_by(name.old)} {in_the_new}", leaves)
+    return not has_given_up
 
 
 def main() -> bool:
@@ -289,7 +296,9 @@ def main() -> bool:
         def fails(number: int) -> bool:
             (client, row, call, trouble), phone = cells[number], phones.get()
             try:
-                check(Name(f"person-{number}", *fleets), phone if client == "phone" else None, row, call, trouble)
+                names = (Name(f"person-{number}-{run}", *fleets) for run in range(MOST_RUNS))
+                runs = (check(it, phone if client == "phone" else None, row, call, trouble) for it in names)
+                assert any(runs), "the call itself never discards the outdated copy"
             except AssertionError as error:
                 print(f"FAILED the {client}'s {call} after `{row.history}`, trouble `{trouble}`: {error}", flush=True)
                 return True

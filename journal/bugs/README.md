@@ -139,6 +139,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 - [A repeated `startOver` destroyed another device's newer backup](start-over-destroys-a-newer-backup.md)
 - [Two devices set a password at once, and both heard `done`](two-passwords-are-done.md)
+- [A move repeated a password that another device had replaced](move-repeats-a-replaced-password.md)
+- [With no home, the anchor went to a folder that all users can write](anchor-in-a-shared-folder.md)
 - [A `Backup` said `failed`, and forgot that it had replaced the password](failed-change-is-forgotten.md)
 - [In a page, a new account brought a spent anchor back](page-revives-an-anchor.md)
 - [In the example services, one person's name could pass for another's](a-name-passes-for-another.md)

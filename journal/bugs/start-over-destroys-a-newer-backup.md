@@ -4,11 +4,12 @@
 
 **Cause.** Each call gave up whatever backup it found. Nothing recorded which one the person had meant.
 
-**Fix.** Before anything else the call stores `given_up`: the generation and version that this `Backup` last saw. If it then finds another record whose key it lacks, it notes that one instead, destroys nothing, and gives `newer_backup`. So a first call also spares a password that was set after the app's last `status`.
+**Fix.** Before anything else the call stores `given_up`: the generation, version and record mark that this `Backup` last saw. If it then finds another record whose key it lacks, it notes that one instead, destroys nothing, and gives `newer_backup`. So a first call also spares a password that was set after the app's last `status`.
 
-| option, on paper | why not |
+| option | why not |
 |---|---|
 | Note only the generation | `turnOff` and `turnOn` make a new backup in the same one. And someone who has just set a password elsewhere has a way back. |
+| Note only the generation and version | This was built. A move starts the versions again, so [a second trial](../trial-of-backup.md#a-second-trial) destroyed a new password that had the old one's number. A rollback reuses them too. |
 | Note it only before the deletion | A call that fails earlier, with no network, is repeated just the same. |
 | Lift the refusal only in memory | An app that makes a new `Backup` for each call could never start over. |
 
@@ -18,4 +19,4 @@
 - A device that has seen nothing compares only the generation, and on its first call nothing.
 - The service deletes a name, and not a version. A password that is set between the device's look and the deletion goes with it.
 
-**Tests.** The cases `a_repeated_start_over_spares_a_backup_that_was_made_since` and `starting_over_spares_a_password_that_was_set_since_the_device_looked`. Both libraries failed both.
+**Tests.** The cases `a_repeated_start_over_spares_a_backup_that_was_made_since` and `starting_over_spares_a_password_that_was_set_since_the_device_looked`. Both libraries failed both, and later `starting_over_spares_a_password_that_has_the_same_version_in_another_fleet`.

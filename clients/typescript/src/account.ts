@@ -27,7 +27,7 @@ import { Typing, type Field } from "./typing.js";
 const ENDS_THE_SCREEN: Outcome["result"][] = ["key", "enrolled", "changed", "erased", "locked"];
 
 /** The package exports none of these, so no app can call what they name. */
-export const RESET_ONLY = Symbol("reset only");
+export const KEEP_TO = Symbol("keep to");
 export const ANCHOR_AT = Symbol("anchor at");
 export const GOT_ITS_KEY_AT = Symbol("got its key at");
 export const GO_ON_MOVING = Symbol("go on moving");
@@ -257,10 +257,10 @@ export class Account {
       await this.#moving.goOn(key, version, copy, options?.signal).catch(toFailure);
   }
 
-  /** For `Backup`: no reset leaves for a later record than this one, or for another fleet's. It is `overtaken` instead. */
-  [RESET_ONLY]({ fleet, version }: Present): void {
+  /** For `Backup`: no reset or try leaves for a later record than this one, or another fleet's. It is `overtaken`. */
+  [KEEP_TO]({ fleet, version }: Present): void {
     for (const session of [this.#own, this.#moving?.old])
-      if (session) session.resetsUpTo = bytesToHex(session.fleet.id) === fleet ? version : 0;
+      if (session) session.actsUpTo = bytesToHex(session.fleet.id) === fleet ? version : 0;
   }
 
   /** For `Backup`: every try goes with this anchor, so a typo that is typed again at one record is no second guess. */

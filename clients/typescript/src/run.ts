@@ -234,7 +234,7 @@ export class Run {
     let next: Sent;
     try {
       if (hasOtherPepper) throw new Stop("other_pepper");
-      if (deed.kind === "reset" && highest > session.resetsUpTo) throw new Stop("overtaken");
+      if (["reset", "try"].includes(deed.kind) && highest > session.actsUpTo) throw new Stop("overtaken");
       // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
       if (this.request.name === "change" && !sent && highest >= LAST_VERSION)
         throw new Stop(objected("too_many_changes"));

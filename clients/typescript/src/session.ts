@@ -35,8 +35,8 @@ export class Session {
   /** A box of release 0.3.0 has met a try under it, so later ones go with no anchor. */
   ticketOfAnOldFleet?: object;
   passwordSetAt?: number;
-  /** No reset replaces a later record. */
-  resetsUpTo = Infinity;
+  /** No reset or try leaves for a later record. */
+  actsUpTo = Infinity;
   /** Of the record that last gave a key. */
   versionOfTheKey?: number;
   /** When the app made its call, the bookmark was of its latest write. */

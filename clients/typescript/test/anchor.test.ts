@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { Anchor } from "../src/anchor.js";
 import { folder } from "../src/platform/node-folder.js";
+import { platformFor } from "../src/platform/node.js";
 import { itemsOf, storeIn } from "../src/store.js";
 import { KEY, NEW, OLD, Phone, TYPO, isFinish, newStorage, type Request } from "./troubled-phone.js";
 
@@ -122,4 +123,16 @@ test("a folder keeps the first anchor, and the latest mark", (t) => {
   assert.deepEqual(anchors.read("name"), Buffer.concat([filled(32, 1), filled(8, 4)]));
   anchors.remove("name");
   assert.deepEqual(readdirSync(path), []);
+});
+
+test("with no home, no anchor goes to the working folder or to one that all users can write", (t) => {
+  const [path, { env }] = [mkdtempSync(`${tmpdir()}/anchor-`), process];
+  t.after(() => ((process.env = env), rmSync(path, { recursive: true })));
+  for (const home of [{}, { HOME: "" }, { HOME: "home", XDG_STATE_HOME: "state" }]) {
+    process.env = home;
+    assert.equal(platformFor().anchors?.(), undefined);
+  }
+  process.env = { HOME: path };
+  platformFor().anchors?.()?.use("name", Buffer.alloc(32), Buffer.alloc(8));
+  assert.deepEqual(readdirSync(`${path}/.local/state/hushvault/anchors`), ["name.anchor"]);
 });

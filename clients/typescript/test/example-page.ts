@@ -140,6 +140,11 @@ test("a person sets a password, loses the phone, recovers, locks the account, ta
   const code = /HV\S+/.exec((await page.getByRole("status").textContent())!)![0];
   await screen("Chat with Ben");
 
+  const oldTab = await tabs.newPage();
+  oldTab.on("pageerror", (error) => errors.push(error)).setDefaultTimeout(120_000);
+  await oldTab.goto(url);
+  await oldTab.getByText("gate code is 4417").waitFor();
+
   await page.evaluate("self.lacksScript = true");
   await lose();
   await prepared(3);
@@ -183,6 +188,21 @@ test("a person sets a password, loses the phone, recovers, locks the account, ta
   await submit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "10");
+
+  // That tab was opened with the first generation's key. It must not store that over the second's.
+  await oldTab.getByRole("button", { name: "Change the password" }).click();
+  await oldTab.locator("input:visible").fill("damson-walk-27");
+  await oldTab.keyboard.press("Enter");
+  await oldTab.getByRole("status").getByText("Your new password is set.").waitFor();
+  await oldTab.close();
+  await press("Show the recovery code");
+  await notice("Write this down");
+  assert.equal(await page.getByText(code).count(), 0);
+  await screen("Chat with Ben");
+  await lose();
+  await screen("Restore your chats");
+  await submit("damson-walk-27", "Right password");
+  await page.getByText("gate code is 4417").waitFor();
 
   await press("Add a passkey");
   await notice("Your passkey can now");

@@ -118,7 +118,7 @@ export class Door {
     if (status.result !== "active" && status.result !== "no_account") throw new Halt(status);
     const present = await account[PRESENT](visit);
     if ("result" in present) throw new Halt(present);
-    this.seen = { generation, version: present.version };
+    this.seen = { generation, version: present.version, record: present.marks?.record };
     return { ...present, guessesLeft: status.result === "active" ? status.guessesLeft : undefined };
   }
 

@@ -4,7 +4,7 @@
 // the write's key. A write that succeeds has also ended every earlier one, since each names the version that it replaces.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { MAY_HOLD, PRESENT, RESET_ONLY, type Present } from "../account.js";
+import { KEEP_TO, MAY_HOLD, PRESENT, type Present } from "../account.js";
 import { codeOf } from "../codes.js";
 import type { CallOptions } from "../options.js";
 import { canNormalise } from "../protocol/spelling.js";
@@ -92,7 +92,7 @@ async function reset(
   for (const [at, key] of keys.entries()) {
     if (at === 0) await begin(door, key);
     const screen = at === 0 ? first : door.account(visit);
-    screen.account[RESET_ONLY](before);
+    screen.account[KEEP_TO](before);
     const outcome = await screen.account.resetPassword(keyOf(key), password, visit);
     if (codeOf(outcome) === "other_key") continue;
     if (outcome.result !== "changed" && codeOf(outcome) !== "overtaken")

@@ -66,10 +66,17 @@ export type State = {
 };
 
 /** A backup as this device found it. With no `version`, only the generation is known. */
-export type Seen = { generation: number; version: number | null };
+export type Seen = {
+  generation: number;
+  version: number | null;
+  /** A move or a rollback can give that version to another record. */
+  record?: string | null;
+};
 
 export const covers = (it: Seen, now: Seen): boolean =>
-  it.generation === now.generation && (it.version ?? now.version) === now.version;
+  it.generation === now.generation &&
+  (it.version ?? now.version) === now.version &&
+  (!it.record || it.record === now.record);
 
 export const keeping = ({ keys }: State, key: string): Partial<State> => ({
   keys: [key, ...keys.filter((it) => it !== key)],
@@ -162,6 +169,7 @@ function isSound({
     isCount(generation) &&
     keys.every(isHex) &&
     (!given_up || [given_up.generation, given_up.version ?? 0].every(isCount)) &&
+    isNameOrNone(given_up?.record) &&
     typeof (warned ?? false) === "boolean" &&
     (anchor === null || isHex(anchor)) &&
     [null, "password", "erasure"].includes(unfinished) &&

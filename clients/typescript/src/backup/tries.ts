@@ -1,12 +1,12 @@
 // The two calls that try a password, and so can cost a guess.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { GOT_ITS_KEY_AT, PARKED, PRESENT, SPELLING, type Present } from "../account.js";
+import { GOT_ITS_KEY_AT, KEEP_TO, PARKED, SPELLING, type Present } from "../account.js";
 import type { CallOptions } from "../options.js";
 import { dependsOnTheKeyboard } from "../strength.js";
 import { checkOf } from "./check.js";
 import type { Door, Sight, Visit } from "./door.js";
-import { Halt, instead, on, setbackIn, type On } from "./results.js";
+import { Halt, on, setbackIn, type On } from "./results.js";
 import { confirmedAt, confirming, mayBe, withNoRecord, type State } from "./state.js";
 
 /** For this long a restore goes on from the last look, with its credentials. They are meant to last ten minutes. */
@@ -35,20 +35,19 @@ async function recoverAndMove(
   options?: CallOptions,
 ): Promise<On> {
   const { account } = door.screen!;
-  let result = await recover(door, password, sight, options);
+  const result = await recover(door, password, sight, options);
+  door.screen = undefined;
+  if (sight.fleet === bytesToHex(door.edition().fleet.id)) return result;
+  // A move tries the password again, which would be a wrong guess if another device has changed it.
+  account[KEEP_TO](sight);
   // The key is safe in either fleet, and a later call goes on with a move that fails.
-  const isInThePredecessor = sight.fleet !== bytesToHex(door.edition().fleet.id);
-  if (isInThePredecessor && (await account.moveToSuccessor(password, options)).result === "active") {
-    const present = await account[PRESENT](options);
-    if (!("result" in present))
-      result = await recover(door, password, present, options).catch(instead(result));
-  } else if (account[PARKED]) {
+  await account.moveToSuccessor(password, options);
+  if (account[PARKED]) {
     const copy = bytesToHex(account[PARKED]);
     await door.item
       .update(({ confirmed: it }) => (it && mayBe(it, sight) ? { confirmed: { ...it, copy } } : {}))
       .catch(setbackIn);
   }
-  door.screen = undefined;
   return result;
 }
 

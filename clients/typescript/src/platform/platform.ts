@@ -23,7 +23,7 @@ export type Platform = {
   /** A browser has no folders. */
   folder?(path: string): Store;
   /** For an account that has been given no place for receipts. */
-  anchors?: () => AnchorStore;
+  anchors?: () => AnchorStore | undefined;
   /** The storage's items, kept so that they outlast a crash, unless the platform has no such way for that storage. */
   durable?(storage: Storage): Items | undefined;
   /** Calls back once the app has had time to show the result that it is being given, and has not failed. */

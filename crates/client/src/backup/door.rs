@@ -142,14 +142,15 @@ impl Door {
             visit.state = self.item.update(State::lose_the_record)?;
         }
         let generation = visit.state.generation;
-        let seen = |it| {
+        let seen = |version, record| {
             Some(Seen {
                 generation,
-                version: Some(it),
+                version: Some(version),
+                record,
             })
         };
         if is_gone {
-            self.seen = seen(GONE);
+            self.seen = seen(GONE, None);
         }
         let guesses_left = match status {
             Outcome::Active { guesses_left } => Some(guesses_left),
@@ -157,7 +158,7 @@ impl Door {
             other => return Err(other.into()),
         };
         let present = account.present().await?;
-        self.seen = seen(present.version);
+        self.seen = seen(present.version, present.marks.map(|it| it.record));
         Ok(Sight {
             guesses_left,
             present,

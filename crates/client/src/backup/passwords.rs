@@ -42,6 +42,7 @@ impl Backup {
             Seen {
                 generation: state.generation,
                 version: None,
+                record: None,
             },
         );
         (self.door.item).update(|it| it.given_up = meant.or(Some(unseen)))?;
@@ -116,7 +117,7 @@ impl Backup {
             };
             let (save, receipts) = mpsc::channel();
             account.on_receipt(move |it| drop(save.send(it.to_owned())));
-            account.reset_only(before.present);
+            account.keep_to(before.present);
             match account.reset_password(key, password.clone()).await {
                 Outcome::Changed => {}
                 other if other.code() == "overtaken" => {}

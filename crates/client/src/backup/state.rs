@@ -45,11 +45,15 @@ pub(super) struct State {
 pub(super) struct Seen {
     pub generation: u32,
     pub version: Option<Version>,
+    /// A move or a rollback can give that version to another record.
+    pub record: Option<Mark>,
 }
 
 impl Seen {
     pub fn covers(self, now: Self) -> bool {
-        self.generation == now.generation && self.version.is_none_or(|it| Some(it) == now.version)
+        self.generation == now.generation
+            && self.version.is_none_or(|it| Some(it) == now.version)
+            && self.record.is_none_or(|it| Some(it) == now.record)
     }
 }
 

@@ -57,16 +57,14 @@ impl Backup {
     }
 
     async fn recover_and_move(&mut self, password: &Password, sight: Sight) -> Result<On, Setback> {
-        let mut on = self.recover(password, sight.present).await?;
-        // The key is safe in either fleet, and a later call goes on with a move that fails.
+        let on = self.recover(password, sight.present).await?;
+        let mut account = self.screen.take().expect("it is open").account;
         if sight.present.fleet != self.door.client.fleet().fleet {
-            let account = &mut self.screen().account;
-            let moved = account.move_to_successor(password.clone()).await;
-            if let Outcome::Active { .. } = moved
-                && let Ok(present) = account.present().await
-            {
-                on = self.recover(password, present).await.unwrap_or(on);
-            } else if let copy @ Some(_) = account.parked() {
+            // A move tries the password again, which would be a wrong guess if another device has changed it.
+            account.keep_to(sight.present);
+            // The key is safe in either fleet, and a later call goes on with a move that fails.
+            let _ = account.move_to_successor(password.clone()).await;
+            if let copy @ Some(_) = account.parked() {
                 let note = |it: &mut Confirmed| it.copy = copy.filter(|_| it.may_be(sight.present));
                 (self
                     .door
@@ -75,7 +73,6 @@ impl Backup {
                 .ok();
             }
         }
-        self.screen = None;
         Ok(on)
     }
 

@@ -58,21 +58,24 @@ impl AnchorFile {
         }
     }
 
-    /// For an account that has been given no folder. Android has no home, and its temporary folder is the app's own.
-    pub fn by_default(binding: &Binding, verdicts: Verdicts) -> Self {
+    /// For an account that has been given no folder. Android has no home, but its temporary folder is the app's own.
+    /// Elsewhere all can write that, and another user could link the anchor to any file of ours.
+    pub fn by_default(binding: &Binding, verdicts: Verdicts) -> Option<Self> {
         let own = if cfg!(target_vendor = "apple") {
             "Library"
         } else {
             ".local/state"
         };
-        let state = (env::var_os("XDG_STATE_HOME").map(PathBuf::from))
-            .filter(|it| it.is_absolute())
-            .or_else(|| Some(env::home_dir()?.join(own)))
-            .unwrap_or_else(env::temp_dir);
-        Self {
+        let places = [
+            env::var_os("XDG_STATE_HOME").map(PathBuf::from),
+            env::home_dir().map(|it| it.join(own)),
+            cfg!(target_os = "android").then(env::temp_dir),
+        ];
+        let state = places.into_iter().flatten().find(|it| it.is_absolute())?;
+        Some(Self {
             is_brief: true,
             ..Self::new(&state.join("hushvault/anchors"), binding, verdicts)
-        }
+        })
     }
 
     /// Of processes that append at once, all read the first one's bytes.

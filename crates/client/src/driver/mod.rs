@@ -198,8 +198,9 @@ impl Client {
             options,
             &mut rand::rng(),
         )?;
-        if self.0.anchors_by_default.load(Ordering::Relaxed) {
-            let anchor = AnchorFile::by_default(session.binding(), self.0.verdicts.clone());
+        if self.0.anchors_by_default.load(Ordering::Relaxed)
+            && let Some(anchor) = AnchorFile::by_default(session.binding(), self.0.verdicts.clone())
+        {
             session.keep_anchor_in(anchor);
         }
         Ok((session, Wires::new(self.clone(), edition, site)))

@@ -69,11 +69,11 @@ impl Account {
             && self.session.version_of_the_key() == Some(it.version)
     }
 
-    /// No reset leaves for a later record than this one, or for another fleet's. It ends with `Overtaken` instead.
-    pub(crate) fn reset_only(&mut self, seen: Present) {
+    /// No reset or try leaves for a later record than this one, or for another fleet's. It ends with `Overtaken` instead.
+    pub(crate) fn keep_to(&mut self, seen: Present) {
         for session in self.sessions_mut() {
             let is_its_fleet = session.binding().fleet == seen.fleet;
-            session.reset_up_to(if is_its_fleet { seen.version } else { 0 });
+            session.act_up_to(if is_its_fleet { seen.version } else { 0 });
         }
     }
 

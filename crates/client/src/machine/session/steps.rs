@@ -170,8 +170,8 @@ impl State {
                 false => self.deny_for_the_pepper().or_else(|| self.advance(turn)),
             };
         }
-        if running.operation.resets()
-            && (held.record).is_some_and(|it| it.version > self.resets_up_to)
+        if (running.operation.resets() || running.operation.tries_a_password())
+            && (held.record).is_some_and(|it| it.version > self.acts_up_to)
         {
             self.ticket = None;
             return Some(self.fail(Obstacle::Overtaken));
