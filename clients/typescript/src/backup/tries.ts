@@ -1,7 +1,7 @@
 // The two calls that try a password, and so can cost a guess.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { GOT_ITS_KEY_AT, KEEP_TO, PARKED, SPELLING, type Present } from "../account.js";
+import { GOT_ITS_KEY_AT, KEEP_TO, PARKED, PRESENT, SPELLING, type Present } from "../account.js";
 import type { CallOptions } from "../options.js";
 import { dependsOnTheKeyboard } from "../strength.js";
 import { checkOf } from "./check.js";
@@ -88,6 +88,11 @@ async function recover(door: Door, password: string, before: Present, options?: 
   const outcome = await screen.account.recover(password, options);
   if (outcome.result !== "wrong" || outcome.guessesLeft === 0) screen.ready = undefined;
   if (outcome.result !== "key") throw new Halt(outcome);
+  // A move has ended since that look, so the key may be the new fleet's.
+  if (before.fleet !== bytesToHex(door.edition().fleet.id) && !screen.account[GOT_ITS_KEY_AT](before)) {
+    const now = await screen.account[PRESENT](options);
+    if (!("result" in now) && screen.account[GOT_ITS_KEY_AT](now)) before = now;
+  }
   const [key, check] = [
     bytesToHex(outcome.key),
     await checkOf(door, password, screen.account[SPELLING], options),

@@ -130,7 +130,8 @@ impl Backup {
     }
 
     /// If the key comes from the version that was seen before, then either that record gave it, or that is gone for good.
-    async fn recover(&mut self, password: &Password, before: Present) -> Result<On, Setback> {
+    async fn recover(&mut self, password: &Password, mut before: Present) -> Result<On, Setback> {
+        let may_move = before.fleet != self.door.client.fleet().fleet;
         let Screen { account, ready, .. } = self.screen();
         let was_ready = ready.take();
         let (key, guesses_left) = match account.recover(password.clone()).await {
@@ -148,6 +149,14 @@ impl Backup {
                 return Err(other.into());
             }
         };
+        // A move has ended since that look, so the key may be the new fleet's.
+        if may_move
+            && !account.got_its_key_at(before)
+            && let Ok(now) = account.present().await
+            && account.got_its_key_at(now)
+        {
+            before = now;
+        }
         let (spelling, is_that_record) = (account.spelling(), account.got_its_key_at(before));
         let check = self.check_of(password, spelling).await;
         let confirmed = Confirmed::new(key.clone(), before, check.filter(|_| is_that_record));
