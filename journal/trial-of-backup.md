@@ -74,4 +74,6 @@ Three tests had been changed:
 | The two fleets' table | The library is right to give up on a silent fleet. But any call of 2 s was excused from discarding an outdated copy, so on a slow machine nothing checked that. Such a cell now runs again under a new name, and fails unless the call itself discards it. |
 | The example page | No test had a second tab any more. One from before a new start now changes the password, and the new key must stay. |
 
-It did not try TPMs, a power cut, a read-only mount, passkeys by hand, Swift, or a hostile gateway.
+A run of Kotlin's kills had printed three failures when it was cut short. The cases run three at a time, and the same cut prints exactly three in Node.
+
+It did not try TPMs, a power cut, a read-only mount, passkeys by hand, Kotlin, Swift, or a hostile gateway.
