@@ -81,6 +81,15 @@ def restart(*more: str) -> None:
     ready()
 
 
+def an_old_config_brings_no_revoked_gateway_back() -> None:
+    Path("gateways").write_text("stolen")
+    stolen = tool("config", "add-gateways", *BOXES).split()[1]
+    shutil.copy("config.toml", "old.toml")
+    tool("config", "revoke-gateway", stolen, *BOXES)
+    assert refusal(lambda: host("configure", "old.toml")).count("is revoked") == len(BOXES)
+    ok("an old config brings no revoked gateway back")
+
+
 def the_channel_refuses_strangers_and_bad_files() -> None:
     host("new-key", "--key=stranger.key")
     assert "no channel opens" in refusal(lambda: host("stop", "--key=stranger.key", BOXES[0]))
@@ -152,6 +161,7 @@ def check() -> None:
     assert call("recover") == key
     ok("they look up names, answer over IPv6, set their clocks, take a new list of gateways as they run, and enroll")
     the_channel_refuses_strangers_and_bad_files()
+    an_old_config_brings_no_revoked_gateway_back()
 
     last, seen = machines[2], len(machines[2].console())
     host("stage", OTHER, last.address)

@@ -11,7 +11,7 @@ use hushvault_kernel::governance::PublicKey;
 use hushvault_link::dial::VACANT;
 use hushvault_link::handshake::{GatewayId, LinkKey};
 use hushvault_ops::files;
-use hushvault_ops::hosts::CHIP_FILE;
+use hushvault_ops::hosts::{CHIP_FILE, Request};
 use hushvault_protocol::text;
 use toml_edit::{Array, DocumentMut, Item, Value};
 
@@ -77,6 +77,10 @@ pub fn run(Args { channel, command }: Args) -> Result<ExitCode> {
         }
         Command::RevokeGateway { id, boxes } => {
             remove_key(id)?;
+            if is_for_the_image() {
+                let hosts = or_all_hosts(boxes.clone())?;
+                round.missed = round.channel.tell(&hosts, &Request::Revoke(id.0))?;
+            }
             round.edit(Server::Box, &boxes, |config| {
                 gateways_in(config)?.retain(|it| !is_id(it, &id));
                 Ok(())
@@ -112,6 +116,8 @@ pub fn run(Args { channel, command }: Args) -> Result<ExitCode> {
             )
         })?,
     }
+    round.missed.sort();
+    round.missed.dedup();
     ensure!(
         round.missed.is_empty(),
         "these keep their old lists, so mend the cause and run this again for them: {}",

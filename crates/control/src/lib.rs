@@ -51,6 +51,8 @@ pub enum Request {
     Reboot {
         empty_disk: bool,
     },
+    /// From now on, refuse any config that lists this gateway's id.
+    Revoke([u8; 32]),
 }
 
 /// A refusal says why.

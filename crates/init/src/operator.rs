@@ -60,8 +60,17 @@ fn obey(request: &Request, from: SocketAddr) -> Result<String> {
         Request::Configure(text) => {
             settings::check_config(text)?;
             let _turn = TURN.lock().unwrap();
-            volume::configure(text)?;
+            settings::check_gateways(text, &volume::revoked()?)?;
+            volume::replace(volume::CONFIG, text)?;
             "has the new config"
+        }
+        Request::Revoke(id) => {
+            let _turn = TURN.lock().unwrap();
+            let (revoked, id) = (volume::revoked()?, hex::encode(id));
+            if !revoked.contains(&id) {
+                volume::replace(volume::REVOKED, &format!("{revoked}{id}\n"))?;
+            }
+            "will take no config that lists that gateway"
         }
         Request::Stage(image) => {
             ensure!(is_whole_image(image), "that is not a whole boot image");

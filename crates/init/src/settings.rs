@@ -68,9 +68,31 @@ pub fn check_config(text: &str) -> Result<()> {
     Ok(())
 }
 
+/// A config is sent whole, so an operator with an old copy would bring a stolen key back.
+pub fn check_gateways(text: &str, revoked: &str) -> Result<()> {
+    let config: toml::Table = text.parse()?;
+    let listed = config.get("gateways").and_then(toml::Value::as_array);
+    for id in listed.into_iter().flatten().filter_map(toml::Value::as_str) {
+        ensure!(
+            !revoked.lines().any(|it| it.eq_ignore_ascii_case(id)),
+            "that config is an old copy, since the gateway {id} is revoked. Get the latest, or run `hushvault config revoke-gateway` for it"
+        );
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_config_that_lists_a_revoked_gateway_is_refused_however_it_spells_it() {
+        let listing = |id| check_gateways(&format!("gateways = ['00', {id}] # ab"), "ab\ncd\n");
+        listing("'ef'").unwrap();
+        for id in ["'ab'", "\"CD\"", "\"\\u0061b\""] {
+            assert!(listing(id).unwrap_err().to_string().contains("is revoked"));
+        }
+    }
 
     #[test]
     fn a_config_must_keep_its_files_where_the_init_expects_them() {

@@ -11,11 +11,13 @@ use anyhow::{Context, Result, ensure};
 use rustix::mount::{MountFlags, mount_remount};
 use rustix::process::{Pid, Signal, kill_process_group};
 
-use crate::{log, machine, service};
+use crate::{log, machine, service, settings};
 
 const DATA: &str = "/data";
 pub const SETTINGS: &str = "/data/host.toml";
 pub const CONFIG: &str = "/data/config.toml";
+/// The ids of gateways, one a line.
+pub const REVOKED: &str = "/data/revoked";
 const CHIP: &str = "/data/chip";
 pub const DISK: &str = "/data/disk";
 
@@ -78,13 +80,20 @@ fn check(device: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A power cut leaves the old config or the new.
-pub fn configure(text: &str) -> Result<()> {
-    let draft = format!("{CONFIG}.new");
+pub fn revoked() -> Result<String> {
+    match fs::exists(REVOKED)? {
+        true => settings::read_text(REVOKED),
+        false => Ok(String::new()),
+    }
+}
+
+/// A power cut leaves the old file or the new.
+pub fn replace(path: &str, text: &str) -> Result<()> {
+    let draft = format!("{path}.new");
     let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
-    fs::rename(draft, CONFIG)?;
+    fs::rename(draft, path)?;
     Ok(File::open(DATA)?.sync_all()?)
 }
 
