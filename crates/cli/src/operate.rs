@@ -21,12 +21,14 @@ use crate::hosts::Channel;
 use crate::machines::{self, HOSTS};
 
 const ADMIN_PORT: u16 = 7002;
+/// It is not 0, since scripts destroy a chip only if `fleet status` succeeds, and a slow fleet has none to spare.
+const SLOW: u8 = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show each box's seat, lag and leadership, how many more may be lost, the gateways, and the waits with their likely cause.
     ///
-    /// It fails if the vault or every gateway does not serve, or two ledgers differ.
+    /// It exits 1 if the vault or every gateway does not serve, or two ledgers differ, and 3 if slow boxes make the vault serve by fits.
     Status {
         #[command(flatten)]
         boxes: Boxes,
@@ -140,12 +142,16 @@ async fn status(boxes: &Boxes, json: bool, must_be_settled: bool) -> Result<Exit
     }
     let is_settled =
         standing.changing.is_none() && standing.rotation.as_ref().is_some_and(|it| it.is_over());
-    let is_sound = standing.serves && service.reaches_phones() && standing.differences.is_empty();
-    Ok(if is_sound && (is_settled || !must_be_settled) {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    })
+    let is_sound = service.reaches_phones() && standing.differences.is_empty();
+    Ok(
+        if is_sound && standing.serves && (is_settled || !must_be_settled) {
+            ExitCode::SUCCESS
+        } else if is_sound && standing.is_only_slow() {
+            ExitCode::from(SLOW)
+        } else {
+            ExitCode::FAILURE
+        },
+    )
 }
 
 async fn restart(args: &RestartArgs) -> Result<ExitCode> {

@@ -65,8 +65,6 @@ pub struct Sign {
     #[arg(long)]
     fleet: Option<PathBuf>,
     /// On TPMs: sign only if each new chip proves itself at one of these admin addresses, separated by commas.
-    // It gains that no seat goes to a chip which the boxes would refuse, which is nothing to measure. It is off because a
-    // custodian's machine may have no network. Give it wherever it has. See journal/boot-image.md.
     #[arg(
         long,
         value_name = "ADDRESSES",
@@ -74,6 +72,11 @@ pub struct Sign {
         allow_hyphen_values = true
     )]
     admins: Vec<String>,
+    /// In place of --admins, with no network: sign for new chips that you have checked elsewhere, with `tpm attest`.
+    // It gains that a custodian's key can stay offline, which is nothing to measure. It is off because a seat could then
+    // go to a chip that the boxes refuse. Give it only on a machine with no network. See journal/boot-image.md.
+    #[arg(long, conflicts_with = "admins")]
+    attested: bool,
     /// Sign only the order with this id, which `order inspect` prints first.
     #[arg(long)]
     id: Option<String>,
@@ -338,15 +341,16 @@ async fn sign(args: Sign) -> Result<()> {
         "this key is no custodian's, and the order does not appoint it; check --key"
     );
     print!("{}", Words(&review));
-    if let Some(new) = &review.new_chips {
+    if let Some(new) = review.new_chips.as_ref().filter(|_| !args.attested) {
         let admins = Vec::from_iter(args.admins.into_iter().map(Admin));
-        if admins.is_empty() {
-            println!("Warning: no new chip was attested. To have that done, give --admins.");
-        } else {
-            new.attest(&admins).await.context("nothing was signed")?;
-            let count = new.chips.len();
-            println!("All {count} new chips have proved an approved release on a certified TPM.");
-        }
+        ensure!(
+            !admins.is_empty(),
+            "nothing was signed: give --admins, so that each new chip proves itself. \
+             With no network here, run `hushvault tpm attest` elsewhere, compare the chips, and give --attested"
+        );
+        new.attest(&admins).await.context("nothing was signed")?;
+        let count = new.chips.len();
+        println!("All {count} new chips have proved an approved release on a certified TPM.");
     }
     ensure!(args.yes || agrees(&order)?, "nothing was signed");
     order.add(vec![(

@@ -46,7 +46,7 @@ pub fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> Str
         fs::copy(path(rig, name), path(rig, &copy)).unwrap();
         say(
             rig,
-            &format!("order sign --yes --fleet fleet.json --key custodians/{custodian}.key {copy}"),
+            &format!("order sign --yes --attested --fleet fleet.json --key custodians/{custodian}.key {copy}"),
         );
         copy
     });

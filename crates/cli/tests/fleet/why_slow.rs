@@ -45,6 +45,21 @@ async fn a_fleet_that_has_its_votes_and_is_too_slow_to_serve_is_told_so() {
         blames_the_network && standing.to_string().contains("seats [1, 2] are slow")
     })
     .await;
+
+    let mut admins = operator.admins.ports.clone();
+    let mut hesitates = [true, false].into_iter().cycle();
+    admins[1] = host(&admins[1], move |call, answer, caller| {
+        if call.starts_with("GET /ready") && hesitates.next() == Some(true) {
+            std::thread::sleep(Duration::from_millis(900));
+        }
+        caller.write_all(answer.as_bytes()).ok();
+    });
+    let admins = Vec::from_iter(admins.into_iter().map(|it| it.0)).join(",");
+    eventually("a script can tell it from a dead fleet", async || {
+        let status = command(&rig, &format!("fleet status --admins {admins}"));
+        status.status.code() == Some(3)
+    })
+    .await;
 }
 
 /// Three hosts leave the first question unanswered, and keep every other glance waiting.

@@ -464,6 +464,14 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
     }
 }
 
+impl Standing {
+    /// No majority serves just now, but one has its votes, and some boxes were seen to be slow.
+    pub fn is_only_slow(&self) -> bool {
+        let voters = self.boxes.iter().filter(|it| it.counts && it.has_vote);
+        !self.serves && voters.count() >= self.majority && !self.slow.is_empty()
+    }
+}
+
 impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self
@@ -582,7 +590,7 @@ impl fmt::Display for Standing {
                  If the silent ones are only cut off, service returns with the network. If they have lost power or are gone, it does not:\n\
                  run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign."
             ),
-            ..0 if voters >= *majority && !self.slow.is_empty() => write!(
+            ..0 if self.is_only_slow() => write!(
                 f,
                 "the vault does not serve steadily, and seats {:?} are slow. Calls may still get through.\n\
                  A majority have their votes, so restart none of them. Find what starves or pauses those boxes, and then look at the network.",

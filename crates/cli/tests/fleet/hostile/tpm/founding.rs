@@ -62,7 +62,7 @@ async fn a_founding_waits_for_a_tpm_that_is_busy() {
 }
 
 #[tokio::test]
-async fn a_custodian_who_gives_addresses_signs_only_for_chips_that_prove_themselves() {
+async fn a_custodian_signs_only_for_chips_that_prove_themselves() {
     let rig = Rig::five().await;
     let run = |line: &str| crate::custodians::command(&rig, line);
     let mut chips = Vec::new();
@@ -97,8 +97,9 @@ async fn a_custodian_who_gives_addresses_signs_only_for_chips_that_prove_themsel
     };
     assert!(!propose(&KeyKind::Chip.print(&[7; 32])).contains("factory"));
     assert_fails(&sign(&with_all), "seat 4 has not proved itself");
+    assert_fails(&sign(""), "give --admins");
     assert_says(&say(&rig, "order inspect order"), "Signatures so far: 0");
     propose(&chips[1]);
     assert_says(&stdout_of(sign(&with_all)), "All 2 new chips have proved");
-    assert_says(&stdout_of(sign("")), "no new chip was attested");
+    assert!(!stdout_of(sign(" --attested")).contains("have proved"));
 }
