@@ -37,7 +37,7 @@ The boot partition is never mounted. The init writes it with `fatfs`, which is s
 
 ## The operator's channel
 
-It guards only availability. The operator may be the attacker, so safety comes from the six requests being all that there is.
+It guards only availability. The operator may be the attacker, so safety comes from the seven requests being all that there is.
 
 | option | verdict |
 |---|---|
@@ -46,9 +46,9 @@ It guards only availability. The operator may be the attacker, so safety comes f
 | Signed requests on the admin port | It changes the box, and is gone when the box does not start, which is when it is needed. |
 | **Noise NNpsk0, with a key for each host derived from the operator's key and the host's name** | Chosen. Both ends are proven with one line in `host.toml`. A stolen disk opens no other host, and a request that is led to another host fails. But operators share one key, and changing it takes a visit. |
 
-`configure` replaces the whole config, and not just the two lists, since a founded fleet must also add `fleet`. `stop` and `reboot` take one host, so that no slip closes the vault. The channel runs in the init, as root: a second process would need a third protocol to ask for the same six things.
+`configure` replaces the whole config, and not just the two lists, since a founded fleet must also add `fleet`. `stop` and `reboot` take one host, so that no slip closes the vault. The channel runs in the init, as root: a second process would need a third protocol to ask for the same things.
 
-The channel cannot read a config back, so `hushvault config` edits the operator's copy and sends it whole. That command took over `list-boxes` and `gateway-keys`. The other scripts stay, for stand-ins and gateways, which have no channel.
+The channel cannot read a config back, so `hushvault config` edits the operator's copy and sends it whole, and [each host remembers what was revoked](bugs/old-config-revives-a-gateway.md). That command took over `list-boxes` and `gateway-keys`. The other scripts stay, for stand-ins and gateways, which have no channel.
 
 ## Ceremonies
 
@@ -65,10 +65,44 @@ Commands to found 45 boxes with five custodians, counted from the manual:
 
 Away from the machines that is 263 before, and 38 now for any number of boxes. `make charter` and `order sign --admins` each attest all chips at once.
 
-We wanted to put the evidence in the order's file, so that a custodian needs no network. That proves nothing: an endorsement key only decrypts, so without a fresh challenge anyone can pair a genuine certificate with a quote from a key of their own. We also rejected addresses in the file, which would let its author aim a custodian's machine. So `sign` attests only when it is given addresses, and warns otherwise. No promise rests on it, since members attest a chip again before they give it the secrets.
+We wanted to put the evidence in the order's file, so that a custodian needs no network. That proves nothing: an endorsement key only decrypts, so without a fresh challenge anyone can pair a genuine certificate with a quote from a key of their own. We also rejected addresses in the file, which would let its author aim a custodian's machine. So `sign` must be given addresses, or [be told that the chips were checked elsewhere](bugs/signing-for-an-unproven-chip.md). No promise rests on it, since members attest a chip again before they give it the secrets.
 
 ## What failed
 
 - The first image did not start the box: we allowed CUBIC, and had not compiled it.
 - Under QEMU 7.2's `-cpu max`, a status request worked, and a config did not decrypt. With `vaes=off` all works. We take that for a flaw in the emulator, and did not find it in its source.
 - QEMU's `-kernel` gave a chip that was refused, probably because QEMU writes into Linux's header. That case checks only that the command line and the initrd are ignored.
+
+## An independent review
+
+Someone who wrote none of this ran three emulated hosts from the manual, with inspectors' certificates, five custodians and two different builds. Gateways were started by hand, for want of SSH and systemd, and the lab's tool played the account service.
+
+They founded the fleet, enrolled, upgraded, emptied a disk, cut the power and reopened, gave a seat to a new machine, and asked why it was slow. The key and its count came back after each. One ordinary reopening, on a starved machine, [needed a second order](bugs/second-signing.md#a-reopening-that-is-too-slow).
+
+**The manual was nearly enough.** It now also says:
+
+- how inspectors make their root, which the founding called by another name;
+- that the config must name `host.pem` before any disk is written, and that `gateway.toml` must follow `hosts`;
+- to wait for the hosts before `make charter`, which gives up after 2 s;
+- what `OLD` and `NEW` are, how to propose `rotate`, and to set `ADMINS` again when `hosts` changes.
+
+The shortening had lost four things that still hold: use the pass secret that is in service, repeat a trial move after each wait, a machine that moves keeps its chip, and a restored history needs a new disk too. Three lines of the changelog had also gone into 0.3.0's section.
+
+**As its operator they got no shell, command or secret:**
+
+| tried | result |
+|---|---|
+| the retired image, or a `SysPrep` entry before the approved one, on a member | The TPM unseals nothing. |
+| commands and paths as time servers | They are looked up as names. |
+| `/proc/self/mem` as the certificate | The box cannot read it, and ends. |
+| devices and symbolic links in place of the log, the draft config and the data | None is opened or followed. |
+| the last log as a hard link to `chip` | The channel shows that file, which is encrypted, and which the operator has anyway. |
+| another operator's key, and 106 strings of junk on the channel | No channel opens. |
+| 224 requests to the admin port, most of them malformed, and junk to the other ports | Five documented pages answer, and the box serves on. |
+| searching disks, logs and those answers for the key and the password | Neither is there. |
+
+**The two kinds of measurement** were checked by reading. A quote and a policy each include the selection of registers, so one kind fits the other only by a preimage. An owner can plant a slot of the old kind, but cannot put the root in it, so it cannot make a chip seal in that kind. A chip that joins under this release cannot go back to 0.3.0, which the manual now says. Firmware costs no chip only while it records nothing in PCR 2, which no real firmware has shown.
+
+**Three defaults changed:** [an old config](bugs/old-config-revives-a-gateway.md), [an unproven chip](bugs/signing-for-an-unproven-chip.md), and [the exit code for a slow fleet](bugs/status-misleads.md). Under the same pauses, ten runs then gave 0 seven times and 3 three times. The new init ran in an image that was repacked by hand, with no box.
+
+**Not tried:** a crafted ext4 that passes `e2fsck`, malformed messages under the channel's key, a hostile name or time server, input on the serial port, and the firmware's own parsers.

@@ -285,6 +285,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Silent callers kept a box from linking with other sites](silent-callers-keep-links-down.md)
 - [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*
 - [`fleet status` passed with no gateway, and called a slow fleet dead](status-misleads.md)
+- [An old copy of the config brought a revoked gateway back](old-config-revives-a-gateway.md)
+- [A custodian signed for a chip that had proved nothing](signing-for-an-unproven-chip.md)
 - [A TPM believes its host](a-tpm-believes-its-host.md) \*
 - [A firmware's drivers are not in PCR 4](drivers-are-not-in-pcr-4.md) \*
 - [A hostile drive reaches Linux's ext4 code](a-drive-reaches-ext4.md) \*

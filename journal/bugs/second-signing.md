@@ -86,4 +86,12 @@ Every copy then had an entry of the order's eras. A third ballot would have work
 
 **Test.** `an_order_outlasts_two_ballots_that_each_left_another_log_closed` is expected to fail. It has only the last step.
 
-**Since then.** No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.
+## A reopening that is too slow
+
+**This is open,** and is the same gap. An independent review met it on three emulated hosts, so starved that each log took 3 s to open. The first ballot ran out after 12 s. Under the second, two boxes had leaders in all logs when it too ran out. No chip accepted a third, and `submit` gave up.
+
+Afterwards one chip had marks of the second ballot's era in five logs, one in four, and one in none. So, by reading, the order was spent, and only one box had served, where a renewal needs a majority. A second order opened the vault with nothing lost, though we had cut the power in between. 101 simulator seeds with slow journals did not reproduce it.
+
+## Older releases
+
+No box [links with 0.2.0](../one-way-upgrades.md) any more, and the tool gives one no amendment. The code and the tests for such a box have gone.
