@@ -97,7 +97,10 @@ impl LinkTable {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::UnixStream;
+
     use super::*;
+    use crate::nap::Nap;
     use crate::outbox::Queue;
 
     fn link(table: &mut LinkTable, seat: Seat, is_far: bool) -> Queue {
@@ -115,6 +118,21 @@ mod tests {
         let mut frames = Vec::new();
         queue.next_write(&mut frames).await.unwrap();
         Vec::from_iter(frames.iter().map(|it| it.for_host().unwrap()[0]))
+    }
+
+    #[test]
+    fn only_a_link_to_another_site_can_wait_and_only_if_all_are_watched() {
+        let (nap, attention) = (Nap::new().unwrap(), Attention::default());
+        let (socket, _peer) = UnixStream::pair().unwrap();
+        let mut table = LinkTable::default();
+        let spares = [(0, false), (1, true)].map(|(seat, is_far)| {
+            link(&mut table, seat, is_far);
+            table.links.get_mut(&seat).unwrap().watch = nap.watch(&socket).ok();
+            table.attend(&attention)
+        });
+        assert_eq!(spares, [false, true]);
+        link(&mut table, 2, false);
+        assert!(!table.attend(&attention));
     }
 
     #[tokio::test(start_paused = true)]

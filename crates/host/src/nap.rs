@@ -196,7 +196,8 @@ mod tests {
             woken_by(true, |_, far, _| far.write_all(&[7]).unwrap()),
             [7]
         );
-        let hang_up = |far: &UnixStream| far.shutdown(std::net::Shutdown::Both).unwrap();
+        // As when a TCP peer dies. If both ways were shut, any poller would wake.
+        let hang_up = |far: &UnixStream| far.shutdown(std::net::Shutdown::Write).unwrap();
         assert_eq!(woken_by(false, |_, far, _| hang_up(far)), [0]);
     }
 
