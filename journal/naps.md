@@ -83,3 +83,27 @@ With naps, syncs that take 5 ms more gave a p99 of 131 ms against 141 before, an
 | A follower's cost for a wrong try or an enrollment | **Not changed, and not timed.** Applying is spread over decoding, one opening for each attempt, allocation and the tables. |
 
 **What half would take.** Applying, the scrub and the merges are about 1.6 cores whatever the loop does, and 1,700 syncs a second 1.05. That leaves under 3 for all calls and all frames. So the earlier roofline of 1.1 cores for the vaults was too low: it had 1 µs for a command and 10 for a wake-up.
+
+## An independent review
+
+It found no lost wake-up that outlasts the alarm, and no violation. Ten boxes rolled from 0.3.0 and switched to format 7 at 95 calls a second, and no call failed.
+
+**Real processes gave no waits that can be compared.** Fifteen boxes went through pauses, cuts and the death of two sites, with naps and without, but the machine was so full that the generator lagged by up to seconds.
+So naps were put into the simulator for a trial: a frame on a link that is not urgent waits for the next wake-up, and no call wakes a box. This is one seed of 45 boxes on the even map, with 2 s for each row.
+
+| p50 / p99, ms | neither | smaller rounds | with naps too |
+|---|---|---|---|
+| calm | 92 / 99 | 93 / 100 | 93 / 101 |
+| one box's syncs take 60 ms | 92 / 99 | 93 / 100 | 93 / 100 |
+| one site's syncs take 25 ms | 92 / 99 | **102 / 110** | **102 / 110** |
+| one box is paused | 92 / 99 | 93 / 106 | 93 / 106 |
+| the longest gap when a leader dies | 290 | 290 | 290 |
+| the same when a site then pauses | 640 | 660 | 650 |
+
+- **The rule for smaller rounds does not see slow disks,** so a slow site costs the other sites' commits a beat for as long as it lasts.
+- With 15 boxes and a cut link, naps changed the longest gap by −20 to +30 ms, in 16 scenes.
+- **A test fleet's even map hides some of a nap,** since each delayed frame wakes its sender, which then reads all its links. Its delay has also lost a jitter of 1 ms each way. By the code the mean is the same, and a p99 can gain up to 2 ms a round trip on 0.3.0's. An uneven map's relay treats both builds alike.
+- A box that restarts every 5 to 10 s may now remove no files. Before, that took a restart every 5 s.
+- The test of a link's end passed without the flag that it was for, and none covered which links can wait. Both are mended. No unit test covers a relay's smaller round, or that a `VaultHandle` rings the bell.
+
+TPM fleets, and smaller rounds on real processes, were not tried.
