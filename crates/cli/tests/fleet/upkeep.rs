@@ -390,7 +390,7 @@ async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_tha
     let table = stdout_of(fleet(&rig, &["status"]));
     assert!(table.contains("the vault serves"), "{table}");
     let arguments = ["restart", "--only=4", "--patience=1", "--command=false"];
-    assert_fails(&fleet(&rig, &arguments), "systemctl start");
+    assert_fails(&fleet(&rig, &arguments), "Start such boxes by hand");
     last.restart().unwrap();
     rig.all_seated().await;
 }
