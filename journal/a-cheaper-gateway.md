@@ -175,3 +175,11 @@ The final code was timed once more, on a less quiet host, with "Time the gateway
 
 **What is left of a full gateway's time.** Sending three datagrams takes 32%, reading three 12%, and writing to boxes 9%. So system calls alone take the aim's 18 µs, and about a third of that is the other side of loopback. MACs, the allocator and the tables of passes take 5 to 7% each.
 By HTTPS the kernel has 44%, the curves 12% and the allocator 9%. Each try has a new connection, so nothing can be resumed.
+
+### An independent review
+
+It [reverted the lower priority of connections](refusing-in-the-driver.md#a-review-of-the-lower-priority), which the last table's code had. Reading found no fault in the rest, and no fleet was run.
+
+- **`sendmmsg`.** A datagram that fails is tried alone and passed over, so no other is lost or repeated. The longest control messages fill their 64 bytes exactly. `rustix` cannot name a source address or a segment size, and `nix` gives all datagrams the same ones.
+- **Cached answers.** The hash has the secret seed, and a hit compares the whole label. The bounds and the order of leaving are as before.
+- **Amplification.** A reply goes twice only in place of two that were each earned.

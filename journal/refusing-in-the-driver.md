@@ -109,7 +109,7 @@ The generator had been late in every deep overload, so two things changed. [Its 
 
 - **Connections deepen the collapse.** In each run that collapsed, the thread for connections had about half of the gateway's time, and a third on the whole core. In the others it had a thirtieth or less. Phones that hear late connect, and Linux shares the core evenly, so still more hear late. A lower priority for that thread needs no privilege.
 - **That evidence is thin.** A run can fall either way, as the row without pacing shows, and only two runs had the lower priority.
-- **Its price, by arithmetic:** while datagrams fill a gateway's cores, HTTPS gets a tenth of them and not half. That holds in a flood of junk too.
+- **Its price, by arithmetic:** while datagrams fill a gateway's cores, HTTPS gets a tenth of them and not half. That holds in a flood of junk too, so it [was reverted](#a-review-of-the-lower-priority).
 - **The program served a fifth to a third more than that,** at these loads. Loopback charges its work to the phones, so a real card would show less.
 - **It harmed people in a flood again,** with a punctual generator this time. Beside 18,500 junk calls a second, honest p99 was 1,320 ms with it and 770 without. It has been worse in all five pairs.
 
@@ -144,3 +144,20 @@ Holding probes was meant for a queue in a gateway's network too, which no run he
 
 **Hints cannot mend this, and nothing was changed.** After those 6 s of overload the box had 35 s of people left to serve, beside its newcomers, and waits were still long 16 s later. New opens already go first, but their finishes share a full box with those who return.
 A gateway could keep its boxes calm only by leaving them partly idle, or by telling the refused to stay away past their deadline. Either fails people who are now served. We built neither.
+
+### A review of the lower priority
+
+An independent review reverted it, in "Give a gateway's connections the priority of its datagrams again".
+
+**The later runs do not show its gain.** With it a slowed core served 900 to 1,900, and a whole one about 9,000. Without it they had served 900 and 9,900, though at a lower load and with a late generator. The reverted code was not timed at three times its best.
+
+**Its price is real.** Eight clients fetched the fleet file, each time on a new TLS connection, from a gateway on one core. It was a release build from before the fifth attempt, whose thread we reniced by turns. The machine's load was over 140, and no request failed.
+
+| three runs of 4 s each | requests served | median wait, ms |
+|---|---|---|
+| in a flood of junk datagrams, as an equal | 556, 556, 638 | 49 to 56 |
+| the same at niceness 10 | 288, 252, 236 | 105 to 142 |
+| beside four busy loops, as an equal | 640, 695, 613 | 45 to 51 |
+| the same at niceness 10 | 142, 166, 164 | 196 to 240 |
+
+So a flood that needs no pass halved the way to which phones turn in a flood. The same threads also answer `/ready`, dial the boxes, and take the lock that the pump needs.

@@ -64,7 +64,6 @@ pub fn run(
     let runtime = runtime
         .worker_threads(config.workers())
         .thread_name("web")
-        .on_thread_start(give_way_to_the_pump)
         .on_thread_park(|| WEB_ROUNDS.with_borrow_mut(|it| it.end(Instant::now())))
         .enable_all()
         .build()?;
@@ -72,20 +71,6 @@ pub fn run(
     // A look-up of a box's name may hang.
     runtime.shutdown_background();
     result
-}
-
-/// Phones that hear late connect. With an equal share of a full core their connections would take half of it, and
-/// still more phones would hear late. See `journal/refusing-in-the-driver.md`.
-fn give_way_to_the_pump() {
-    // Only on Linux does each thread have a priority of its own. If this fails, the thread competes as an equal.
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::process::{getpid, getpriority_process, setpriority_process};
-        const NICER: i32 = 10;
-        if let Ok(of_the_first_thread) = getpriority_process(Some(getpid())) {
-            let _ = setpriority_process(None, of_the_first_thread + NICER);
-        }
-    }
 }
 
 async fn serve(

@@ -252,22 +252,6 @@ async fn the_memory_that_a_crowd_took_is_given_back() {
 }
 
 #[tokio::test]
-#[cfg(target_os = "linux")]
-async fn connections_have_a_lower_priority_than_datagrams() {
-    let rig = Rig::start().await;
-    let niceness = |name: &str| {
-        let threads = std::fs::read_dir(format!("/proc/{}/task", rig.process.0.id())).unwrap();
-        threads.flatten().find_map(|thread| {
-            let stat = std::fs::read_to_string(thread.path().join("stat")).ok()?;
-            let (_, fields) = stat.split_once(&format!("({name}) "))?;
-            fields.split(' ').nth(16)?.parse::<i32>().ok()
-        })
-    };
-    let lower = |pump: i32| (pump + 10).min(19);
-    until(async || niceness("pump").is_some_and(|it| niceness("web") == Some(lower(it)))).await;
-}
-
-#[tokio::test]
 async fn the_certificate_and_the_pass_secrets_are_reloaded_and_bad_ones_ignored() {
     let rig = Rig::start().await;
     let renewed = write_certificate(rig.folder.path());
