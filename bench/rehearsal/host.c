@@ -50,6 +50,8 @@ struct host {
     int64_t failing_call, failing_error, failing_round, failures;
     // For each step in the reading of a whole segment. A small disk then takes as long to check as a large one.
     int64_t scan_ms;
+    // The same for the first step alone, and in a segment of any size.
+    int64_t first_scan_ms;
 };
 
 enum call { LIST = 1, OPEN, READ, WRITE, SYNC, REMOVE };
@@ -172,7 +174,16 @@ int statx(int fd, const char *path, int flags, unsigned mask, struct statx *foun
     return fd >= 0 && fails(OPEN, fd, NULL) ? -1 : REAL(statx)(fd, path, flags, mask, found);
 }
 
+static int is_a_segment(int fd) {
+    char link[32], path[PATH_MAX] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && is_under(path, "/disk/segment-");
+}
+
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+    // A box that only opens a segment reads one block there. One that lends it reads as much as its peer has asked for.
+    int begins_a_scan = host && host->first_scan_ms && !offset && length > BLOCK && length <= SCAN_STEP && is_a_segment(fd);
+    for (int64_t ms = 0; begins_a_scan && ms < host->first_scan_ms; ms += 20) usleep(20000);
     if (host && host->scan_ms && length == SCAN_STEP && offset % SCAN_STEP == 0) usleep(host->scan_ms * 1000);
     return fails(READ, fd, "") ? -1 : REAL(pread64)(fd, bytes, length, offset);
 }

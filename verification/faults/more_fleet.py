@@ -14,10 +14,12 @@ from pathlib import Path
 import late
 import network
 from fleet import PIPE, Fleet
+from watch import watch_boxes
 
 HOST = Path(__file__).resolve().parents[2] / "bench/rehearsal/host.c"
 SETTINGS = ["clock_ahead_s", "disk_is_full", "power_was_cut", "notes_writes", "sync_ms", "delay_ms", "loss_ppm",
             "disk_hangs", "disk_refuses", "disk_tears", "strikes", "files"]
+FIRST_SCAN_MS_AT = 8 * SETTINGS.index("files") + 1024 + 8 * 5
 DISK_FAULTS = {"slow": {"sync_ms": 400}, "hung": {"disk_hangs": 1}, "full": {"disk_refuses": 1}, "tear": {"disk_tears": 1}}
 
 
@@ -32,6 +34,7 @@ class MoreFleet(Fleet):
         wrapper.chmod(0o755)
         self.program = wrapper
         await super().found(per_site, seed)
+        self.watchers.append(asyncio.create_task(watch_boxes(self)))
 
     async def start(self, servers):
         for server in (s for s in servers if s.command[0] != "env" and self.chip == "file"):
@@ -69,7 +72,7 @@ class MoreFleet(Fleet):
             with self.host(server).open("r+b", buffering=0) as shared:
                 for name, value in settings.items():
                     data = struct.pack("1024s", value.encode()) if name == "files" else struct.pack("q", value)
-                    os.pwrite(shared.fileno(), data, 8 * SETTINGS.index(name))
+                    os.pwrite(shared.fileno(), data, FIRST_SCAN_MS_AT if name == "first_scan_ms" else 8 * SETTINGS.index(name))
 
     def struck(self, boxes):
         """Those whose disk's fault has met a write or a sync."""

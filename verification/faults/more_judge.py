@@ -17,7 +17,8 @@ from judge import GRACE, UNSERVED, show
 Line = dict[str, Any]
 Finding = tuple[str, bool, Line, str]
 load = frozen.load
-PROMISES = {"2 everyone gets all ten": "copies pepper receipt", "4 commit before compare": "share", "5 acknowledged means safe": "closed",
+PROMISES = {"2 everyone gets all ten": "copies pepper receipt vectors", "3 locked is for good": "journal",
+            "4 commit before compare": "share", "5 acknowledged means safe": "closed copy",
             "5 any majority serves everyone": "timetable",
             "7 the exact key": "forged borrowed attack", "8 nothing to test offline": "envelopes",
             "N epochs, scopes and events": "epochs scope unseen invented sequence gap", "0 the run tested enough": "effort"}

@@ -37,13 +37,13 @@ class MoreScenes(Scenes):
         for i in range(0, len(accounts), 200):
             await asyncio.gather(*map(work, accounts[i:i + 200]))
 
-    async def sweep_often(self):
-        """Boxes restart with a short sweep, a minority at a time, unless they have one."""
-        for i in range(0, 0 if self.sweeps_often else len(self.boxes), self.spare):
+    async def sweep_often(self, often=True):
+        """Boxes restart with a short sweep, or else the usual one, a minority at a time, unless they have it."""
+        for i in range(0, 0 if self.sweeps_often == often else len(self.boxes), self.spare):
             for box in (some := self.boxes[i:i + self.spare]):
-                self.fleet.set_sweep(box, SWEEP_S)
+                self.fleet.set_sweep(box, SWEEP_S if often else None)
             self.fleet.kill(some), await self.fleet.settle()
-        self.sweeps_often = True
+        self.sweeps_often = often
 
     async def hand_over(self, keepers, accounts):
         """All boxes but the keepers lose their disks, a minority at a time. Then these accounts' keys can only have come from the keepers."""

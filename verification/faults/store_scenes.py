@@ -1,7 +1,9 @@
 """Scenes for the store: merges under faults, power cuts that take unsynced writes, and pages that are lost."""
 
 import asyncio
+import re
 from asyncio import sleep
+from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -13,6 +15,9 @@ from traffic import WRONG
 PAGE = 4096
 # A row stands on a segment alone once it has left memory, which takes 1,040 entries, and two sweeps have left its block behind.
 AGING_S = 35
+AGING_AT_MOST_S = 300
+# With room for the entries that box 0 has yet to apply.
+WINDOW = 1200
 
 
 def segments(box: Any) -> dict[str, int]:
@@ -25,6 +30,12 @@ def just_folded(boxes: list[Any]) -> dict[str, str]:
     common = set.intersection(*({path.name for path in Path(box.disk).glob("segment-*-*-*-1-1-*")} for box in boxes))
     names = sorted(common, key=lambda name: [int(number) for number in name.split("-")[1:]])
     return {older: newer for older, newer in pairwise(names) if older.split("-")[:6] == newer.split("-")[:6]}
+
+
+def old_segments(box: Any) -> list[tuple[int, str, int]]:
+    """The log, the partition and the last entry of each."""
+    names = [path.name.split("-") for path in Path(box.disk).glob("segment-*")]
+    return [(int(name[1]), "-".join(name[2:4]), int(name[7])) for name in names if name[4:6] == ["1", "1"]]
 
 
 def overwrite(path: Path, page: int, content: bytes) -> None:
@@ -41,6 +52,21 @@ class StoreScenes(MoreScenes):
         await self.each(accounts[::10], lambda account: account.together(*[WRONG] * account.rng.randint(1, 9)))
         await self.each(accounts[5::50], lambda account: account.do("delete"))
         return accounts
+
+    async def aged(self, count: int) -> list[Any]:
+        """Their rows have left memory, and only one segment has each. How long that takes depends on the pace of commits. Sweeps are then rare again."""
+        fleet, accounts = self.fleet, await self.with_a_past(count)
+        applied = [int(index) for index in re.findall(rb"(?m)^hushvault_log_applied\S+ (\d+)", await fleet.get(self.boxes[0], "/metrics"))]
+        await self.until("every partition is folded a window later", lambda box: all(cut > applied[log] + WINDOW for log, _, cut in old_segments(box)))
+        await self.sweep_often(False)
+        await self.until("the segments that were replaced are gone", lambda box: len({it[:2] for it in old_segments(box)}) == len(old_segments(box)))
+        return accounts
+
+    async def until(self, what: str, holds: Callable[[Any], bool]) -> None:
+        end = self.record.now() + AGING_AT_MOST_S
+        while not (done := all(map(holds, self.boxes))) and self.record.now() < end:
+            await sleep(0.5)
+        self.record.expect("effort", done, f"{what} within {AGING_AT_MOST_S} s")
 
     async def blackout(self) -> None:
         """Every box is dead, and so the vault is closed until it is reopened."""
@@ -114,12 +140,8 @@ class StoreScenes(MoreScenes):
     async def lost_pages(self) -> None:
         """One page in 32 of one log's segments is spoiled on every box. Their accounts may be refused, but none may get a false answer, or be enrolled anew.
         Once one box has the pages again, all are served."""
-        fleet, accounts = self.fleet, await self.with_a_past(1000)
-        await sleep(AGING_S)
+        fleet, accounts = self.fleet, await self.aged(2000)
         fleet.kill(self.boxes)
-        for box in self.boxes:
-            fleet.set_sweep(box, None)
-        self.sweeps_often = False
         log, keeper = f"segment-{self.rng.randrange(5)}-", self.rng.choice(self.boxes)
         true = {path: path.read_bytes() for path in Path(keeper.disk).glob(f"{log}*")}
         with fleet.ailing("lost_page", self.boxes):
@@ -140,7 +162,7 @@ class StoreScenes(MoreScenes):
 
             await self.each(accounts, ask)
             self.record.expect("effort", refused, "the lost pages had one of these accounts")
-            self.record.expect("serve", len(refused) <= 40, f"pages with about 7 of these accounts are lost, and {len(refused)} are refused")
+            self.record.expect("serve", len(refused) <= 40, f"pages with 11 to 22 of these accounts are lost, and {len(refused)} are refused")
             fleet.kill([keeper])
             for path, content in true.items():
                 path.write_bytes(content)
