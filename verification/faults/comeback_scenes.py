@@ -12,7 +12,7 @@ from feature_scenes import BLOWS, ROTATION_S, FeatureScenes
 from fleet import PIPE, REJOIN, Stuck, tied
 from more_scenes import SWEEP_S
 from scenes import GRACE, HOLD, both_ways
-from store_scenes import PAGE, overwrite, segments
+from store_scenes import PAGE, overwrite
 from traffic import RIGHT, STATUS, WRONG
 
 # The blocks of a stand-in's file that have its marks: the two final copies, and the intent.
@@ -47,14 +47,6 @@ class ComebackScenes(FeatureScenes):
         await self.fleet.start(boxes)
         await self.until_serving(boxes)
 
-    def rot(self, boxes: list[Any], log: int) -> None:
-        """These dead boxes lose the middle page of each of that log's old segments, which no start reads."""
-        self.fleet.fault("damage", boxes)
-        for box in boxes:
-            for name, count in segments(box).items():
-                if name.startswith(f"segment-{log}-") and name.split("-")[4:6] == ["1", "1"]:
-                    overwrite(Path(box.disk) / name, count // 2, self.rng.randbytes(PAGE))
-
     async def recover(self, accounts: list[Any]) -> None:
         await sleep(GRACE + 0.5)
         await self.each(accounts, lambda account: account.do("recover"))
@@ -86,7 +78,7 @@ class ComebackScenes(FeatureScenes):
         with fleet.hosts("slow_reading", others, first_scan_ms=READING_MS):
             for at in range(0, len(others), self.spare):
                 fleet.kill(some := others[at:at + self.spare])
-                self.rot(some, log)
+                self.rot(some, log, 32)
                 await self.restart(some)
             await fleet.command("fleet", "restart", "--dir", fleet.dir, "--only", keeper.seat, "--margin", 0, "--patience", 1, "--command", f"touch {ran}", limit=125)
             whole = await self.answering("/ready", others)
@@ -106,7 +98,7 @@ class ComebackScenes(FeatureScenes):
         before, *_ = await self.epochs()
         fleet.kill(self.boxes)
         keeper, *others = self.rng.sample(self.boxes, len(self.boxes))
-        self.rot(others, self.rng.randrange(5))
+        self.rot(others, self.rng.randrange(5), 16)
         with fleet.ailing("rotten", others):
             with fleet.hosts("slow_reading", others, first_scan_ms=READING_MS // 2):
                 for box in self.boxes:
@@ -141,7 +133,7 @@ class ComebackScenes(FeatureScenes):
         with fleet.hosts("slow_reading", self.boxes, first_scan_ms=READING_MS // 4):
             for some in self.minorities()[:2]:
                 fleet.kill(some)
-                self.rot(some, log)
+                self.rot(some, log, 32)
                 await self.restart(some)
             await self.resizing()
         await self.recover(accounts)

@@ -68,6 +68,14 @@ class StoreScenes(MoreScenes):
             await sleep(0.5)
         self.record.expect("effort", done, f"{what} within {AGING_AT_MOST_S} s")
 
+    def rot(self, boxes: list[Any], log: int, every: int) -> None:
+        """These dead boxes lose one page in so many of that log's old segments, however small those are, and none that a start reads."""
+        self.fleet.fault("damage", boxes)
+        for box in boxes:
+            old = [(name, count) for name, count in sorted(segments(box).items()) if name.startswith(f"segment-{log}-") and name.split("-")[4:6] == ["1", "1"]]
+            for name, page in [(name, page) for name, count in old for page in range(1, count - 1)][5::every]:
+                overwrite(Path(box.disk) / name, page, self.rng.randbytes(PAGE))
+
     async def blackout(self) -> None:
         """Every box is dead, and so the vault is closed until it is reopened."""
         async with self.dark():
@@ -142,13 +150,10 @@ class StoreScenes(MoreScenes):
         Once one box has the pages again, all are served."""
         fleet, accounts = self.fleet, await self.aged(2000)
         fleet.kill(self.boxes)
-        log, keeper = f"segment-{self.rng.randrange(5)}-", self.rng.choice(self.boxes)
-        true = {path: path.read_bytes() for path in Path(keeper.disk).glob(f"{log}*")}
+        log, keeper = self.rng.randrange(5), self.rng.choice(self.boxes)
+        true = {path: path.read_bytes() for path in Path(keeper.disk).glob(f"segment-{log}-*")}
         with fleet.ailing("lost_page", self.boxes):
-            for box in self.boxes:
-                for name, count in segments(box).items():
-                    for page in range(5, count if name.startswith(log) else 0, 32):
-                        overwrite(Path(box.disk) / name, page, self.rng.randbytes(PAGE))
+            self.rot(self.boxes, log, 32)
             await self.blackout()
             await sleep(GRACE + 5)
             pages = await asyncio.gather(*(fleet.get(box, "/ready") for box in self.boxes))
@@ -162,7 +167,7 @@ class StoreScenes(MoreScenes):
 
             await self.each(accounts, ask)
             self.record.expect("effort", refused, "the lost pages had one of these accounts")
-            self.record.expect("serve", len(refused) <= 40, f"pages with 11 to 22 of these accounts are lost, and {len(refused)} are refused")
+            self.record.expect("serve", len(refused) <= 40, f"pages with about 13 of these accounts are lost, and {len(refused)} are refused")
             fleet.kill([keeper])
             for path, content in true.items():
                 path.write_bytes(content)
