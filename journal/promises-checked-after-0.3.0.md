@@ -48,7 +48,7 @@ Runs C and D lack the closing audit of every account, and the search of the file
 **Rival writes on slow links.** In `slow`, three changes ended `unknown` after 10 s, in runs G and H. Each was of an account that several devices kept rewriting.
 It is no regression. With that scene three times over, and the three fleets side by side, 0.3.0 failed 3 such calls, `dc6ddb20` 3 with a recovery among them, and *last* 0. It was not traced, and may be [the known trouble of rival writes](bugs/a-reset-among-rivals-timed-out.md).
 
-**One owed `status` was refused as busy,** in the closing audit of run E. The median call then took 1.2 s. The fleet test `a_locked_record_leaves_the_blocks_…` failed in the same minutes, when one of its first enrollments heard `the vault is busy`.
+**One owed `status` was refused as busy,** in the closing audit of run E. The median call then took 1.2 s. The fleet test `a_locked_record_leaves_the_blocks_…` failed in the same minutes, when one of its first enrollments heard `the vault is busy`. It passed when run again, in 271 s.
 
 **Late answers.** `batch` answered 115 calls more than 2 s after their deadlines, and some over 5 s after. Three came from the `batch` of 0.3.0.
 Those that we looked at began just after a stall of the tool, in the rush after a reopening, or as a scene sent hundreds of calls at once. In one such second `batch` was given 792 calls, and answered 33. Run H repeated the two scenes in which run G had 77, and had none. That points to a client with no CPU, and does not prove it.
