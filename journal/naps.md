@@ -101,7 +101,7 @@ So naps were put into the simulator for a trial: a frame on a link that is not u
 | the same when a site then pauses | 640 | 660 | 650 |
 
 - **The rule for smaller rounds does not see slow disks,** so a slow site costs the other sites' commits a beat for as long as it lasts.
-- With 15 boxes and a cut link, naps changed the longest gap by −20 to +30 ms, in 16 scenes. With two sites lost it was −30 to +20 in 15 of 16, and one on the world's map went from 370 to 770. That is untraced, and was before [stale refusals](bugs/stale-refusals-spoil-a-pre-vote.md) were mended.
+- With 15 boxes and a cut link, naps changed the longest gap by −20 to +30 ms, in 16 scenes. With two sites lost it was −30 to +20 in 15 of 16, and one on the world's map went from 370 to 770. With [stale refusals](bugs/stale-refusals-spoil-a-pre-vote.md) mended, it had 370 again, and the seven other scenes of two dead sites moved by 30 ms at most.
 - **A test fleet's even map hides some of a nap,** since each delayed frame wakes its sender, which then reads all its links. Its delay has also lost a jitter of 1 ms each way. By the code the mean is the same, and a p99 can gain up to 2 ms a round trip on 0.3.0's. An uneven map's relay treats both builds alike.
 - A box that restarts every 5 to 10 s may now remove no files. Before, that took a restart every 5 s.
 - The test of a link's end passed without the flag that it was for, and none covered which links can wait. Both are mended. No unit test covers a relay's smaller round, or that a `VaultHandle` rings the bell.

@@ -452,3 +452,15 @@ These changes follow the two reviews above.
 | `stays_until_an_order` always gave an order of seats too | Its callers run both ways. |
 | The test of a stale copy waited 3 s | It waits 1 s again. |
 | The test of vouchers parked with one token throughout | Only the retry does. With a new token that is a later move, [which now costs a deletion](bugs/stale-copy-arrives.md). |
+
+## Beside naps, the boot image and `Backup`'s store
+
+Each was read by someone who had not changed it.
+
+| test | change | verdict |
+|---|---|---|
+| `two_fleets.py` | One cell of 1,050 failed under load: a library waits only 2 s for the new fleet. A call that took that long must now be followed by one that discards the copy, and the cell runs again, five times at most | Every run's answer is checked, and one run must still discard the copy itself. The first form of this change lacked that demand. Nobody has forced the repeat |
+| the scene `lost_pages` | It waits until each account is in one segment alone, and has twice the accounts | Stricter, since its bounds stayed. The old failure was not reproduced |
+| the roll's generator | It has 12 s to start, not 5 | A set-up, with no demand on the fleet |
+| `custodians::signed` | It gives `--attested` | The refusal without it has a test of its own |
+| a TPM's wear, with elections 100 ms apart | A new test demands nine years | Ten are still demanded, by the expected failure |
