@@ -295,3 +295,12 @@ Three more seeds had failed on trees that were never landed, and were **not trac
 ## A cell of the two fleets' table raced
 
 On overloaded cores, `change_password` after `enroll park_another_key` left the outdated copy in the new fleet. A library waits 2 s for that fleet, and then leaves the copy for a later call. With that fleet's calls held for 3.2 s, the libraries from before and after the change under test both failed so. The cell now demands the same of any call that took under 2 s, and otherwise that a later status discards the copy.
+
+## After announced leavings, naps and the smaller rounds
+
+These changed the course of every seed again. No seed was changed.
+
+| test | cause | fix |
+|---|---|---|
+| `the_logs_of_two_dead_sites_soon_go_on` | [The kernel:](bugs/stale-refusals-spoil-a-pre-vote.md) refusals of one pre-vote counted against the next | A box forgets them |
+| amendments, seed 349 | [The check](bugs/first-order-needs-its-founder.md) demanded one signing of a first opening, though the stand-in in seat 0 had restarted | It allows a second in that case alone |

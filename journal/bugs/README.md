@@ -25,6 +25,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A reopening chose between two histories by their terms](two-histories-in-one-reopening.md)
 - [Two good reopenings at once kept the vault closed](two-orders-burn-eras.md)
 - [A reopening fails if the only box with the freshest copy dies after the signing](second-signing.md) \*
+- [The simulator demanded one signing of a first opening whose stand-in founder had restarted](first-order-needs-its-founder.md)
 - [One start with a TPM's key files mislaid ruined them for good](mislaid-keys-are-ruined.md)
 - [A copy of a stand-in reopened the vault without what its original had acknowledged](copied-stand-in-votes.md)
 - [`submit` called an order carried out that a later one had cancelled](replaced-order-is-called-carried-out.md)

@@ -167,6 +167,9 @@ impl World {
         {
             self.note("an order named a copy that no sound voter had");
             has_opened = self.run_until(PATIENCE, is_open)?;
+        } else if restarts && !has_opened && self.first_order_lacks_its_founder() && self.reopen() {
+            self.note("a stand-in founder restarted before the first opening");
+            has_opened = self.run_until(PATIENCE, is_open)?;
         }
         if has_opened {
             self.note("service returned after an honest reopening");
@@ -184,6 +187,20 @@ impl World {
     fn sound_statuses(&self) -> Vec<Status> {
         let sound = (0..self.machines.len()).filter(|at| self.machines[*at].tampered.is_none());
         sound.filter_map(|at| self.status(at)).collect()
+    }
+
+    /// An excuse for a second signing: log 0 cannot begin without seat 0, and a stand-in counts only if the order names it.
+    pub fn first_order_lacks_its_founder(&self) -> bool {
+        let Some(signed) = self.custodians.unspent().last() else {
+            return false;
+        };
+        let statuses = self.statuses();
+        let is_named_founder = |it: &Status| {
+            it.incarnation.seat() == 0 && signed.order.incarnations.contains(&it.incarnation)
+        };
+        self.charter.tpm.is_none()
+            && (statuses.iter()).all(|it| it.logs[0].copy == Position::GENESIS)
+            && !statuses.iter().any(is_named_founder)
     }
 
     /// An excuse for a second signing: whoever showed that copy has a hostile host, a tampered disk, or no say in its log.

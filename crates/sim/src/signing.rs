@@ -180,3 +180,30 @@ fn boxes_that_take_a_spent_order_to_supply_a_copy_open_nothing_with_it() {
     let run = |seed| use_again(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     (0..4).into_par_iter().for_each(run);
 }
+
+/// See `journal/bugs/first-order-needs-its-founder.md`.
+#[test]
+fn before_the_first_opening_only_a_stand_in_founders_restart_needs_a_second_signing() {
+    let outcome = |tpm: bool, victim: usize| -> Checked<(bool, bool)> {
+        let mut world = World::with_plan(0, Options { tpm, ..FIVE }, |plan| {
+            (plan.hostility, plan.faults_before_opening) = (0.0, true);
+        });
+        world.open_first()?;
+        world.run_for(seconds(5))?;
+        assert!(world.reopen());
+        let signed = world.custodians.unspent().last().cloned().unwrap();
+        world.kill(victim);
+        world.start(victim)?;
+        let is_excused = world.first_order_lacks_its_founder();
+        for _ in 0..5 {
+            world.run_for(millis(200))?;
+            world.submit_order(signed.clone(), world.running());
+        }
+        let has_opened = world.run_until(seconds(30), World::all_ready)?;
+        assert!(has_opened || (world.reopen() && world.run_until(seconds(30), World::all_ready)?));
+        Ok((has_opened, is_excused))
+    };
+    assert_eq!(outcome(false, 0), Ok((false, true)));
+    assert_eq!(outcome(false, 1), Ok((true, false)));
+    assert_eq!(outcome(true, 0), Ok((true, false)));
+}
