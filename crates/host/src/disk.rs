@@ -102,7 +102,9 @@ impl FileDisk {
         });
         if let Some(Err(error)) = synced.split_off(names.len()).pop() {
             for at in (0..names.len()).filter(is_new) {
-                synced[at] = Err(io::Error::new(error.kind(), error.to_string()));
+                if synced[at].is_ok() {
+                    synced[at] = Err(io::Error::new(error.kind(), error.to_string()));
+                }
             }
         }
         let results = zip(others, synced).map(|(opened, synced)| opened.and(synced));
