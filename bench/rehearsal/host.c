@@ -397,6 +397,12 @@ ssize_t sendmsg(int fd, const struct msghdr *message, int flags) {
     return is_late(fd) ? send_late(fd, message) : REAL(sendmsg)(fd, message, flags);
 }
 
+int sendmmsg(int fd, struct mmsghdr *messages, unsigned count, int flags) {
+    if (!is_late(fd)) return REAL(sendmmsg)(fd, messages, count, flags);
+    for (unsigned n = 0; n < count; n++) messages[n].msg_len = send_late(fd, &messages[n].msg_hdr);
+    return count;
+}
+
 ssize_t writev(int fd, const struct iovec *parts, int count) {
     if (!is_late(fd)) return REAL(writev)(fd, parts, count);
     return send_late(fd, &(struct msghdr){.msg_iov = (struct iovec *)parts, .msg_iovlen = count});

@@ -581,4 +581,5 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Two tests of the simulator drafted an order with a used serial](test-drafts-a-stale-serial.md)
 - [A refund hid a held try from the script that makes a release's fleet](refund-hides-a-held-try.md)
 - [A folder's error hid its file's](folders-error-hides-the-files.md)
+- [A slow host did not slow a gateway's datagrams](slow-host-misses-sendmmsg.md)
 - [A test blamed a slow disk for the phone's own network](test-blames-a-disk-for-the-phones-way.md)
