@@ -582,4 +582,5 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A refund hid a held try from the script that makes a release's fleet](refund-hides-a-held-try.md)
 - [A folder's error hid its file's](folders-error-hides-the-files.md)
 - [A slow host did not slow a gateway's datagrams](slow-host-misses-sendmmsg.md)
+- [The test of the monitoring needed a fifth of the machine's disk free](monitoring-test-sees-the-machines-disk.md)
 - [A test blamed a slow disk for the phone's own network](test-blames-a-disk-for-the-phones-way.md)

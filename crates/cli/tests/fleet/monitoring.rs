@@ -172,7 +172,10 @@ async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_it
     prometheus
         .finds("hushvault:spare_boxes == 2 and hushvault:wrong_guesses == 29")
         .await;
-    prometheus.finds("absent(ALERTS)").await;
+    // These three speak of the machine that runs the test. alerts.test.yml has their cases.
+    prometheus
+        .finds(r#"absent(ALERTS{alertname!~"DiskFilling|InodesRunningOut|MemoryRunningOut"})"#)
+        .await;
 
     let founders = crate::pepper::deploy_another_secret(&rig);
     prometheus
