@@ -86,3 +86,11 @@ this crate's own code. It fell behind in those runs, on a machine with a load av
 
 **The price.** A wrong password takes longer than a cut site may be given, so by datagram on a short link each one is sent to a second site. That is a
 tenth more `finish` calls at peak. A gateway that could tell a slow verdict from a stuck one would save it, but would learn the verdict.
+
+## Changing the way
+
+The rules, as they ended:
+
+- Add HTTPS once three gateways, or all that take datagrams, have failed the call. Do so too if a second gateway acknowledges a datagram and ignores its repeat, and no answer has ever come that way, or else at the third. One that acknowledges repeats has no answer yet: if answers have come that way, wait up to 4.5 s.
+- After 3 s of silence by HTTPS, try every gateway. A paused one takes connections too, so shut down your half at once, and use the first that closes its own. Or else post a probe.
+- A client that cannot see connections probes every other site after 800 ms with no answer and no `overload`.

@@ -19,3 +19,5 @@ The figures are medians at light load. [The proof](../docs/proofs.md#lanes) and 
 - Stray copies multiply the model's states. Its larger scopes give a copy only to the lane that is named.
 
 The planted bugs are `any-hold-shuts-a-lane`, `copy-replaces-any-hold`, `lane-named-twice`, `lost-copy-is-never-made` and `pardon-before-the-lane-is-shut`.
+
+A lane is shut for good, so [one that judged three of the last five wrong tries goes last](who-waits-longest.md), even if a fault has sent the latest elsewhere. From another site, a try may take a second round trip.

@@ -17,7 +17,16 @@ Beyond that patch, a batch for a distant leader closes at once, since that leade
 **What it costs.** A wrong try asks for a barrier in each of the four other lanes. That is no command, and an empty batch only where the box has nothing else for that log. A right try now depends on all five logs.
 So one that has to wait for a tick also asks for a commit at home, which shows as much, and needs no other log's leader.
 
-The planted bugs are `key-ignores-holds`, `key-reads-only-home` and `tally-misplaces-its-hold`. [The argument](../docs/proofs.md#lanes) has both waits.
+The planted bugs are `key-ignores-holds`, `key-reads-only-home` and `tally-misplaces-its-hold`.
+
+## The argument
+
+**`guesses_left` is exact,** though a right try does not ask home. Each batch of commands says how far its box has read every log, and the most that a log has heard is its [*horizon*](../crates/kernel/src/calls/requests/horizons.rs).
+
+1. No answer shows a tally until every lane's horizon has passed that tally, or else the hold before it. So `wrong` takes three round trips.
+2. A right try reads all five logs up to its lane's horizon. It then reads home until it is past their floors and sees no untallied hold. A commit of its own at home does as well.
+
+So a right try that begins after a tally was shown reads that tally or its hold. If the lane now holds another try, that one is tallied later. If it has forgotten the hold, its floor is past the tally. In every case the try waits for the tally.
 
 ## Timers
 

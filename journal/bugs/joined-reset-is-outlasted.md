@@ -36,3 +36,13 @@ It leaves out sealed calls, the real clients and erasures. The code passes, with
 | every ticket counts as having waited | 93 |
 | keys are not compared | 55 |
 | no `earliest` | 26 |
+
+## Why it is linearizable
+
+**A reset that loses to another may hear `changed` without being stored,** as if it had been overwritten at once. Call the loser A and the winner B. That is linearizable, because all of these must hold:
+
+- **Either order is valid.** Both have shown the same key and keep it, and have the same pepper check and cost.
+- **A had begun when B was settled.** It was in line, or its `open` waited for that settling. Only a ticket that was opened for this reset can say so.
+- **It is that call, and no later repeat of its id.** B's version is above that of A's ticket, or the same if that ticket has waited or has answered a `finish`. A repeat opens anew, except after `no_account`, so an erasure makes the line forget earlier resets.
+- **B had not ended.** Its phone has since answered a ticket for the version that it made. No clock decides.
+- **A cannot be stored later,** since the version that it names has been replaced.
