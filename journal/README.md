@@ -229,6 +229,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Timing the vectors, two syncs and fewer wake-ups](timing-two-syncs-and-vectors.md) against 0.3.0
 - [Timing the naps and the cheaper gateway](timing-naps-and-the-gateway.md) against 0.3.0, and whether they slowed full boxes
 - [Nineteen conflicts between the documents](nineteen-conflicts.md), and how each was settled
+- [A shorter manual](a-shorter-manual.md), which stayed far above its target
 - [A reset that other writes overtake](overtaken-resets.md): a bound that it did not need, and a check that still fails
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
