@@ -440,8 +440,8 @@ These changes follow the two reviews above.
 | Format 5 in the date's fleet test | It has an expected failure of its own, so that neither format hides the other. |
 | A recalled share counted for any version | It stays dead for every version that it had been sent for. A share that the phone gives up is dead for all. We have not seen this check fail. |
 | Two planted bugs break several guards | We broke each of the seven alone. Five failed a kernel test. The other two got new tests, `boxes_that_have_all_restarted…` and `a_box_drafts_no_ballot_under_an_order…`, and fail those. Each patch names its tests. The runner still plants them together. |
-| `with_a_fork_of_a_later_era` repeated its reopening | **It still does.** With one reopening, in `20b58835`, none of 64 set-ups wasted an era. But a stall can rightly waste one, so that was undone. `a_calm_reopening_takes_one_ballot` has the demand, in the simulator. |
-| `metrics_show_the_distances…` repeats a round in which a leader moved | **It still does,** since a busy machine may rightly move one. `calm_leaders_stay_at_home…` plays the round once in the simulator, and demands the same counts and that no leader moves. |
+| `with_a_fork_of_a_later_era` repeated its reopening | **It still did,** until [later](#set-ups-that-no-longer-retry). With one reopening, in `20b58835`, none of 64 set-ups wasted an era. But a stall can rightly waste one, so that was undone. `a_calm_reopening_takes_one_ballot` has the demand, in the simulator. |
+| `metrics_show_the_distances…` repeats a round in which a leader moved | **It still did,** since a busy machine may rightly move one. `calm_leaders_stay_at_home…` plays the round once in the simulator, and demands the same counts and that no leader moves. |
 | One signing outlasted any restarts in `d6d6d373` | **Not restored,** since it is [the replay that an order must refuse](bugs/order-opens-again.md). `boxes_that_have_all_restarted…` demands that refusal from every box, and that the next signing opens the vault. |
 
 **An independent review read these changes, and the others since `f8f34bc2`.** It approved `demand_tallies`, and noted that a disk that forgets amendments also allows its excuse. It asked for these, which were made:
@@ -464,3 +464,11 @@ Each was read by someone who had not changed it.
 | the roll's generator | It has 12 s to start, not 5 | A set-up, with no demand on the fleet |
 | `custodians::signed` | It gives `--attested` | The refusal without it has a test of its own |
 | a TPM's wear, with elections 100 ms apart | A new test demands nine years | Ten are still demanded, by the expected failure |
+
+## Set-ups that no longer retry
+
+| set-up | now |
+|---|---|
+| `with_a_fork_of_a_later_era` rolled back until a reopening took fewer ballots than the fork's two | It makes the history that stays first. The fork then gets one more reopening than that took eras, so it is later whatever is wasted. The tests' demands are the same. |
+| `metrics_show_the_distances…` repeated a round in which a leader moved | It plays one round. For each log whose leader stayed, it demands the exact count of distant tries, where it had demanded only the sum. If a leader has moved, it asks only that this log's count is possible, and not that both kinds of try were seen. `calm_leaders_stay_at_home…` always demands both, in the simulator. |
+| `a_locked_record_leaves_the_blocks_…` sent 6,000 enrollments at once, with 10 s each | It sends 50 at a time, and each may take as long as any wait of the tests. A slow machine then has no overload to refuse. |

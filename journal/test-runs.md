@@ -231,7 +231,7 @@ The slowest were `fork-lends-its-segments` (seed 440), `tpm-start-keeps-old-mark
 | `resizing-empty-box-counts` | A later change moved its line. | 20 |
 
 **Eras.** The released tests had come to allow a wasted era. Of 75 foundings and 225 reopenings of five boxes on full cores, none wasted one. `a_founding_and_each_calm_reopening_take_one_era` now demands that on processes, and fails if boxes draft at once.
-The tests of a survivor's commit no longer found fleets until one suits. One set-up in `hostile/forks.rs` still repeats its reopening, and `metrics_show_the_distances…` its round if a leader has moved. The first [no longer does](test-changes-reviewed.md#demands-that-were-restored).
+The tests of a survivor's commit no longer found fleets until one suits. One set-up in `hostile/forks.rs` still repeats its reopening, and `metrics_show_the_distances…` its round if a leader has moved. [Neither does now.](test-changes-reviewed.md#set-ups-that-no-longer-retry)
 
 ## The first testers' scripts, at 0eb9f2e5
 

@@ -354,7 +354,7 @@ pub mod tests {
         }
     }
 
-    /// `metrics_show_the_distances…` repeats this round if a busy machine moves a leader. Here none may move.
+    /// `metrics_show_the_distances…` plays this round too, where a busy machine may move a leader. Here none may move.
     #[test]
     fn calm_leaders_stay_at_home_and_only_tries_in_other_lanes_count_as_distant() {
         for seed in 0..4 {

@@ -89,42 +89,40 @@ async fn metrics_show_the_distances_and_the_tries_that_leave_their_site() {
         let logs = rig.boxes()[0].status().await.unwrap().logs;
         logs.map(|log| (log.leader, log.term))
     };
-    let counts = async || {
-        [
-            sum("log_attempts_total").await,
-            sum(r#"log_attempts_total{log="0"}"#).await,
-            sum("log_distant_attempts_total").await,
-        ]
-    };
-    // A busy machine moves leaders, and the counts are known only for a round in which none has moved.
-    let mut people = 0..10;
-    let [all, own, distant] = loop {
-        let person = people.next().expect("the leaders never stayed put");
-        let mut settled = leaders().await;
-        eventually(
-            "box 0 has timed box 3, and leads only its own log",
-            async || {
-                let trip = sum(r#"peer_round_trip_seconds{peer="3",peer_site="3"}"#).await;
-                settled = leaders().await;
-                (0.109..0.125).contains(&trip)
-                    && settled.map(|it| it.0) == [0, 1, 2, 3, 4].map(Some)
-            },
-        )
-        .await;
-        let before = counts().await;
-        rig.people().enroll(person..person + 1);
-        // The guesses at box 1 shut every lane but that box's, so the last must leave its site.
-        for number in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0] {
-            let answer = rig.people().ask_one(with(guess(person), "box", number));
-            assert_eq!(answer["result"], "wrong");
+    let mut settled = leaders().await;
+    eventually(
+        "box 0 has timed box 3, and leads only its own log",
+        async || {
+            let trip = sum(r#"peer_round_trip_seconds{peer="3",peer_site="3"}"#).await;
+            settled = leaders().await;
+            (0.109..0.125).contains(&trip) && settled.map(|it| it.0) == [0, 1, 2, 3, 4].map(Some)
+        },
+    )
+    .await;
+    rig.people().enroll(0..1);
+    // The guesses at box 1 shut every lane but that box's, so the last must leave its site.
+    for number in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0] {
+        let answer = rig.people().ask_one(with(guess(0), "box", number));
+        assert_eq!(answer["result"], "wrong");
+    }
+    // A busy machine may rightly move a leader. So each count is demanded as far as the leaders determine it.
+    // `calm_leaders_stay_at_home…` plays this round in the simulator, where none may move.
+    let (all, own) = (
+        sum("log_attempts_total").await,
+        sum(r#"log_attempts_total{log="0"}"#).await,
+    );
+    assert!(all >= 2.0, "{all}");
+    for (log, leader) in settled.into_iter().enumerate() {
+        let distant = sum(&format!(r#"log_distant_attempts_total{{log="{log}"}}"#)).await;
+        let sent = sum(&format!(r#"log_attempts_total{{log="{log}"}}"#)).await;
+        match leaders().await[log] == leader {
+            true => assert_eq!(distant, if log == 0 { 0.0 } else { sent }, "log {log}"),
+            false => assert!(distant <= sent, "log {log}: {distant} of {sent}"),
         }
-        let after = counts().await;
-        if leaders().await == settled {
-            break [0, 1, 2].map(|at| after[at] - before[at]);
-        }
-    };
-    assert!(all >= 2.0 && 0.0 < own && own < all, "{own} of {all}");
-    assert_eq!(distant, all - own);
+    }
+    if leaders().await == settled {
+        assert!(0.0 < own && own < all, "{own} of {all}");
+    }
     let mean = sum("log_commit_seconds_total").await / sum("log_commits_total").await;
     assert!((0.11..3.0).contains(&mean), "{mean}");
 }

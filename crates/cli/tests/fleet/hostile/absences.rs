@@ -1,10 +1,12 @@
 //! The blocks that are kept for a box that is away give a thief no erased record. See
 //! `journal/an-absence-costs-what-was-missed.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hushvault_kernel::governance::Charter;
 use hushvault_kernel::segments::Name;
+use serde_json::json;
 
 use super::epochs::{BrokenChip, Copies};
 use super::*;
@@ -13,6 +15,16 @@ use super::*;
 const EARLIER: usize = 6000;
 const VICTIM: usize = EARLIER;
 const LATER: usize = 1500;
+
+/// Each wave waits for the last, so a slow machine only takes longer. Thousands at once would be refused there as an overload.
+fn enroll_in_waves(people: &People, all: Range<usize>, wave: usize) {
+    let patient = |person| with(enroll(person), "deadline_ms", PATIENCE.as_millis() as u64);
+    for wave in Vec::from_iter(all).chunks(wave) {
+        for answer in people.ask(wave.iter().copied().map(patient)) {
+            assert_eq!(answer, json!({"result": "enrolled", "guesses_left": 10}));
+        }
+    }
+}
 
 fn blocks(one: &LocalBox) -> Vec<Name> {
     let files = crate::disks::files_named(one, "block-").into_iter();
@@ -37,13 +49,11 @@ async fn a_locked_record_leaves_the_blocks_that_a_box_then_catches_up_by_though_
     let (people, (others, away)) = (rig.people(), rig.boxes().split_at(4));
     // Boxes look for needless blocks every 5 s, and remove them at the second look.
     let let_them_tidy = || tokio::time::sleep(Duration::from_secs(15));
-    people.enroll(0..EARLIER);
+    enroll_in_waves(&people, 0..EARLIER, 50);
     let_them_tidy().await;
     people.enroll(VICTIM..VICTIM + 1);
     let thief = BrokenChip::of(&rig, 4);
-    for first in (VICTIM + 1..VICTIM + LATER).step_by(15) {
-        people.enroll(first..first + 15);
-    }
+    enroll_in_waves(&people, VICTIM + 1..VICTIM + 1 + LATER, 15);
     let_them_tidy().await;
 
     let texts = |boxes| thief.texts(&Copies::of(boxes));

@@ -208,33 +208,35 @@ async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
     stdout_of(order(&rig, "reopen", &["heir"]));
 }
 
-/// Person 0 is locked out after one reopening. The vault is closed, and box 4 is back from an abandoned fork that had two.
+/// Person 0 is locked out after one reopening. The vault is closed, and box 4 is back from an abandoned fork that had more.
+///
+/// A stall can cost any reopening an era. So the fork is made second, with one reopening for each era that it must reach.
 async fn with_a_fork_of_a_later_era() -> (Rig, u32) {
     let rig = rig().await;
-    let old = copy_machines(&rig);
-    for _ in 0..2 {
+    let admins = rig.layout().admins();
+    let (first, old) = (era_of(&admins).await, copy_machines(&rig));
+    roll_back_and_reopen(&rig, &old).await;
+    rig.people().lock(0);
+    let era = era_of(&admins).await;
+    black_out(&rig, rig.boxes());
+    let (mut chips, mut disks) = copy_machines(&rig);
+
+    roll_back_and_reopen(&rig, &old).await;
+    for _ in first..era {
         power_cut(&rig).await;
         stdout_of(rig.run_reopen());
         rig.all_seated().await;
     }
     // A later frame journals the commit of an earlier one.
     (0..3).for_each(|_| rig.people().recover(CROWD, 10, Some(4)));
-    let (fork, admins) = (copy_machines(&rig), rig.layout().admins());
     let later = era_of(&admins).await;
-    eventually(
-        "a reopening takes fewer ballots than those two",
-        async || {
-            roll_back_and_reopen(&rig, &old).await;
-            era_of(&admins).await < later
-        },
-    )
-    .await;
-    rig.people().lock(0);
-
+    assert!(later > era, "{later} after {era}");
     black_out(&rig, rig.boxes());
-    fork.0[4].put(rig.folder(), 4);
-    rig.boxes()[4].restore(&fork.1[4]).unwrap();
-    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    let mut fork = copy_machines(&rig);
+
+    (chips[4], disks[4]) = (fork.0.remove(4), fork.1.remove(4));
+    (0..5).for_each(|number| chips[number].put(rig.folder(), number));
+    restore(rig.boxes(), &disks);
     statuses(&admins).await;
     (rig, later)
 }
