@@ -78,3 +78,11 @@ None of this was measured. An anchored try costs its box one more multiplication
 - A move makes another record, so a typo costs again there. The new fleet cannot know it: the password is stretched with each fleet's own salt, and a tag takes the old fleet's key. Nor may the old fleet say whether a text was a typo, since after the leaving it could charge nothing for that test.
 - A lane's tombstones keep their tags, but not while their account cannot be read after a rollback of home alone. A typo that two lanes held at once may then be counted twice.
 - A typo that got no answer is not refunded to the fleet's allowance, since the phone no longer has its share.
+
+Three tests are expected to fail:
+
+| case | test |
+|---|---|
+| before format 7 | `a_typo_is_one_guess_after_a_restart_in_format_6_too` |
+| nothing stored | `an_anchor_that_could_not_be_stored_is_the_same_in_the_next_process` |
+| after a move | `an_unseen_typo_costs_no_second_guess_after_another_devices_move`. [An attempt](bugs/a-new-process-forgets.md#the-typo) was reverted. The one design that looks sound needs a new answer from the lanes, and both fleets for every try. |

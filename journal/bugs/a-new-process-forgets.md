@@ -62,7 +62,7 @@ A review asked whether `Memos::clear` forgets too much when its one memo is of a
 
 The first test also found that an `Account` read the memos only once, and so missed that of a cancelled try whose `Account` was dropped a moment later. Rust now reads them before each try. A cancelled try's memo stays locked until its own `Account` is dropped or makes another call.
 
-**Test.** `a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess`, the kernel's `calls/tests/rollback/memos.rs`, and the case `a_typo_that_got_no_answer_is_one_guess_after_a_restart`. `a_typo_whose_memo_was_not_kept_is_one_guess_too` is expected to fail.
+**Test.** `a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess`, the kernel's `calls/tests/rollback/memos.rs`, and the case `a_typo_that_got_no_answer_is_one_guess_after_a_restart`. [Other tests](../one-anchor.md#what-is-left) now show what is left.
 
 ## The review of the reset
 

@@ -8,4 +8,6 @@
 
 One more design was weighed, and not built. A purge flushes first, so the box's own blocks often show the erasure, and a new journal could leave out the entries that they hold. But a ledger is believed only once a log has committed its last entry, and those entries are the only copy if a block turns out to be damaged.
 
+**No proof bars a fix,** if the box has the erasure in its own journal. It could blank the record there, since an order that takes its copy takes the erasure too. But under another box's copy it may keep the earlier entry and lose the later. It would then hold [a blank with no erasure](blank-outlives-a-rollback.md), which no box can yet detect, and this time for a key that its owner was never told had gone. So that bug must be mended first.
+
 **Test.** `a_box_that_has_restarted_into_a_closed_vault_renews_its_journal` is expected to fail.

@@ -24,4 +24,6 @@ One case is left for new passwords too: `plum!` is allowed, and is wrong where s
 
 `Backup` makes most of that free. No password that it sets has a space before `?!:;`, or any other text of the table. So it refuses the first such try, unsent, with `check_keyboard`, and sends later ones as they are. That shuts out no record and no older app: an older password takes one more tap. It is no cure. Whoever sends the same text again pays, a space after a comma is not noticed, and an `Account` does not do it. The case is `text_that_a_keyboard_may_have_changed_is_refused_once_at_no_guess`.
 
+**The French space cannot be folded away.** [That was built and reverted](../smart-punctuation.md#options), since a record that 0.3.0 had enrolled with the space then heard `wrong` for its own text. [No library alone can tell the two records apart.](../smart-punctuation.md#why-no-library-alone-can-mend-the-french-space) It takes a new bit in every record, and so another format.
+
 **Test.** `a_password_that_one_keyboard_may_set_is_the_same_on_every_other`, the lines `keyboard` of `passwords.txt`, and the case `no_password_is_set_that_another_keyboard_would_type_otherwise`. `a_password_that_is_enrolled_is_the_same_on_every_keyboard` is expected to fail.

@@ -19,4 +19,6 @@
 - A device that has seen nothing compares only the generation, and on its first call nothing.
 - The service deletes a name, and not a version. A password that is set between the device's look and the deletion goes with it.
 
+**No expected failure can be written for the first.** An app that has shown the refusal and one that has died before it leave the same store, and make the same call next. The first case below demands that this call goes on.
+
 **Tests.** The cases `a_repeated_start_over_spares_a_backup_that_was_made_since` and `starting_over_spares_a_password_that_was_set_since_the_device_looked`. Both libraries failed both, and later `starting_over_spares_a_password_that_has_the_same_version_in_another_fleet`.

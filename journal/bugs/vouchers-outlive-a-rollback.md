@@ -42,7 +42,9 @@ It stores the name of the copy that it has parked. A later `status` asks the new
 
 ## What is left
 
-Restored stand-ins, and fleets before format 7, sign at once.
+Fleets on stand-ins, and those before format 7, sign at once. `a_rollback_of_the_predecessor_to_before_a_move_leaves_no_account_in_both` is expected to fail.
+
+No wait can mend that on stand-ins, since a copy of any age can be put back. The old fleet then has the very bytes that it had before the move, and must serve the account as it did then. On TPMs the cure is the switch to format 7.
 
 ## Tests
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use hushvault_client::{Account, Client, Options, Outcome, Password};
+use hushvault_kernel::governance::Charter;
 use tokio::task::JoinSet;
 
 use crate::rig::*;
@@ -44,6 +45,18 @@ async fn five_processes_that_make_one_typo_at_once_pay_once_down_to_the_last_gue
         assert_eq!(tries.join_all().await, [left; 5]);
     }
     rig.people().recover(0..1, 1, None);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_typo_is_one_guess_after_a_restart_in_format_6_too() {
+    let rig = Rig::with_charter(|it| Charter { format: 6, ..it }).await;
+    let folder = tempfile::tempdir().unwrap();
+    rig.people().enroll(0..1);
+    let unseen = async || mistype(&mut process(&rig, (0, 0), folder.path()), "typo").await;
+    assert_eq!(unseen().await, 9);
+    assert_eq!(unseen().await, 9, "known issue");
 }
 
 #[tokio::test]

@@ -158,20 +158,40 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_anchor_that_could_not_be_stored_stays_the_same_until_its_verdict_is_seen() {
-        let scratch = tempfile::tempdir().unwrap();
-        let (folder, verdicts) = (scratch.path().join("receipts"), Verdicts::default());
+    /// The anchor that went out while no file could be made, and another screen, once one can be.
+    fn once_there_is_room(
+        scratch: &Path,
+        verdicts: [&Verdicts; 2],
+    ) -> ([u8; 32], impl Fn() -> AnchorFile) {
+        let folder = scratch.join("receipts");
         let binding = Binding {
             fleet: FleetId([1; _]),
             account: AccountId::new("ana").unwrap(),
         };
-        let screen = || AnchorFile::new(&folder, &binding, verdicts.clone());
         fs::write(&folder, "no folder can be made here").unwrap();
-        let (first, mut later) = (screen().get(), screen());
+        let first = AnchorFile::new(&folder, &binding, verdicts[0].clone()).get();
         fs::remove_file(&folder).unwrap();
+        (first, move || {
+            AnchorFile::new(&folder, &binding, verdicts[1].clone())
+        })
+    }
+
+    #[test]
+    fn an_anchor_that_could_not_be_stored_stays_the_same_until_its_verdict_is_seen() {
+        let (scratch, process) = (tempfile::tempdir().unwrap(), Verdicts::default());
+        let (first, screen) = once_there_is_room(scratch.path(), [&process; 2]);
+        let mut later = screen();
         assert_eq!(later.get(), first);
         later.release();
         assert_ne!(screen().get(), first);
+    }
+
+    /// A typo under another anchor is another guess. See `journal/one-anchor.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn an_anchor_that_could_not_be_stored_is_the_same_in_the_next_process() {
+        let (scratch, processes) = (tempfile::tempdir().unwrap(), <[Verdicts; 2]>::default());
+        let (first, screen) = once_there_is_room(scratch.path(), processes.each_ref());
+        assert_eq!(screen().get(), first, "known issue");
     }
 }

@@ -36,6 +36,22 @@ async fn a_key_outlives_a_rollback_of_the_successor_to_before_its_move() {
     );
 }
 
+/// See journal/bugs/vouchers-outlive-a-rollback.md. It is a limit of stand-ins too.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_rollback_of_the_predecessor_to_before_a_move_leaves_no_account_in_both() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    let before = Machines::copy(old).await;
+    let moved = fleets.phone(0).move_to_successor(typed(0)).await;
+    assert_is(moved, "active", 10);
+    before.put_back(old).await;
+    assert_eq!(guess_at(new, 0, 0, 11).await, 10);
+    let more = guess_at(old, 0, 0, 11).await;
+    assert_eq!(more, 0, "known issue: the old fleet judges guesses too");
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 async fn the_phone_that_made_a_move_finishes_it_again_after_a_rollback_of_its_arrival() {
