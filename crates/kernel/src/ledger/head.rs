@@ -77,6 +77,8 @@ pub(super) enum Fact {
     Dated,
     /// As `Evicted`, at no deletion.
     Replaced,
+    /// The record stays, though its leaving was announced.
+    Withdrawn,
 }
 
 impl Head {
@@ -136,6 +138,7 @@ impl Head {
             // It takes a version, as an erasure does, so no two records share one.
             Fact::Evicted | Fact::Replaced => (_, self.record) = (self.past().next_version(), None),
             Fact::Unparked => self.transit = None,
+            Fact::Withdrawn => self.transit = self.origin().map(Transit::Arrived),
         }
         if had_record && self.record.is_none() {
             self.learn(Fact::Emptied);
@@ -143,9 +146,6 @@ impl Head {
     }
 
     fn supersede(&mut self, by: TryId) {
-        if let Some(Transit::Announced(.., from)) = self.transit {
-            self.transit = from.map(Transit::Arrived);
-        }
         self.record = self.record.map(|from| {
             self.past().unsettled = Some(Maker::Change { by, from });
             self.past().next_version()

@@ -4,7 +4,8 @@
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
 //! An order can also bring back an entry that was never committed. So a record's leaving is *announced* first, and from
-//! that commit on nothing else can replace it, and so outdate its copy.
+//! that commit on no write replaces it, and so outdates its copy. It leaves within two windows of entries, or not at all.
+//! Once no order can undo those, the announcement may be *withdrawn*.
 //!
 //! On TPMs an order can undo 25 minutes, and revokes no signature. So a name that has left or is locked is first *dated*,
 //! and nothing is signed of it until no order can undo that entry.
@@ -42,8 +43,8 @@ pub(crate) enum Transit {
     ParkedAt(Parking, u64),
     /// Likewise, and the record's enrollment id is its predecessor's name for it. No word of a version ends it.
     Named(Parking, u64),
-    /// The record is in force, and in this era a change makes it leave instead. With where it had arrived from.
-    Announced(Destination, u32, Option<Lineage>),
+    /// In the entry with this index. The record is in force, and takes no write. With where it had arrived from.
+    Announced(u64, Option<Lineage>),
 }
 
 impl Transit {
@@ -102,7 +103,9 @@ pub(crate) enum Step {
     /// From format 7 on.
     Date,
     /// Likewise. Its proposer could take a `Leave` of the record at this version.
-    Announce(Destination, Version),
+    Announce(Version),
+    /// Likewise. Its proposer knows that no order can bring a `Leave` back under the announcement at this index.
+    Withdraw(u64),
 }
 
 impl Step {
@@ -124,6 +127,16 @@ impl Ledger {
 
     pub(crate) fn lacks_a_deletion_for(&self, step: &Step) -> bool {
         self.ends_a_name(step) && self.budgets().is_spent(Budget::Deletions)
+    }
+
+    /// Whether a `Leave` that is proposed now may rest on this head's announcement.
+    pub(crate) fn has_just_announced(&self, head: &Head) -> bool {
+        (head.announced()).is_some_and(|at| self.through() <= at + self.window())
+    }
+
+    /// Any `Leave` that rests on the announcement at this index is void in a later entry, by its stamp.
+    pub(crate) fn last_entry_to_leave_in(&self, announced: u64) -> u64 {
+        announced + 2 * self.window()
     }
 
     pub(super) fn take_step(
@@ -168,7 +181,8 @@ impl Head {
             }
             | Step::Discard { .. }
             | Step::DiscardAt(_)
-            | Step::Date => return false,
+            | Step::Date
+            | Step::Withdraw(_) => return false,
             Step::Arrive { from, .. } => Some(from),
             Step::Leave { .. } | Step::Announce(..) => None,
         };
@@ -179,10 +193,10 @@ impl Head {
         matches!(self.transit, Some(Transit::Left(_)))
     }
 
-    /// Where its record is about to go. Some box may have logged that `Leave`, and no order goes back to an earlier era.
-    pub fn announced(&self) -> Option<Destination> {
+    /// The index of its latest announcement. Some box may have logged a `Leave` since.
+    pub fn announced(&self) -> Option<u64> {
         match self.transit? {
-            Transit::Announced(to, era, _) if era == self.now.era => Some(to),
+            Transit::Announced(at, _) => Some(at),
             _ => None,
         }
     }
@@ -229,7 +243,8 @@ impl Head {
                 self.dated.is_none() && (has_ended || is_vacant && self.has_left())
             }
             (_, Some(Transit::Left(_))) => false,
-            (Step::Announce(_, from), _) => self.in_force() == Ok(*from),
+            (Step::Announce(from), _) => self.in_force() == Ok(*from),
+            (Step::Withdraw(at), _) => self.in_force().is_ok() && self.announced() == Some(*at),
             (
                 Step::Arrive {
                     record: Some(to),
@@ -283,7 +298,8 @@ impl Head {
                 record: Some(_), ..
             }
             | Step::Date
-            | Step::Announce(..) => true,
+            | Step::Announce(_)
+            | Step::Withdraw(_) => true,
             Step::ParkAgain(..) if self.is_replaced_for_free() => self.has_a_write(budgets),
             Step::Arrive {
                 guesses_left: ..GUESSES,
@@ -306,7 +322,8 @@ impl Head {
             Step::Park(..) | Step::ParkAgain(..) | Step::ParkNamed(..) if !opens => return,
             Step::Discard { .. } | Step::DiscardAt(_) => return self.learn(Fact::Evicted),
             Step::Date => return self.learn(Fact::Dated),
-            Step::Announce(to, _) => Transit::Announced(to, self.now.era, self.origin()),
+            Step::Announce(_) => Transit::Announced(self.now.index, self.origin()),
+            Step::Withdraw(_) => return self.learn(Fact::Withdrawn),
             // It keeps its index, or a move that is repeated would never end. An order can only bring its like back.
             Step::ParkAgain(parking, ..) => {
                 let before_the_eviction = self.transit;
@@ -327,10 +344,11 @@ impl Head {
                 Transit::Named(parking, self.now.index)
             }
             Step::Leave { to, enrollment, .. } => {
-                if enrollment.is_some() {
-                    return self.leave(to, enrollment);
+                let by = no_try(GUESSES);
+                match enrollment {
+                    Some(enrollment) => self.learn(Fact::Erased { by, enrollment }),
+                    None => self.occupy(Fact::Reserved),
                 }
-                self.occupy(Fact::Reserved);
                 Transit::Left(to)
             }
             Step::Arrive {
@@ -350,14 +368,6 @@ impl Head {
             }
         };
         self.learn(Fact::Moved(transit));
-    }
-
-    /// With its record. A retry of the enrollment is recognised only if that is named.
-    pub(super) fn leave(&mut self, to: Destination, enrollment: Option<TryId>) {
-        let by = no_try(GUESSES);
-        let enrollment = enrollment.unwrap_or(by);
-        self.learn(Fact::Erased { by, enrollment });
-        self.learn(Fact::Moved(Transit::Left(to)));
     }
 
     /// Takes a name that has no record in force.

@@ -85,10 +85,6 @@ impl Ledger {
             return None;
         }
         let was_done = carried.older_write.is_some() && carried.older_write == write;
-        let head = self.overlay(account, carried.head, write.map(|id| (id, was_done)))?;
-        // A change makes an announced record leave. So its proposer too must have seen the announcement committed.
-        let announced = write.and(head.announced());
-        let has_seen = || Head::from_bytes(account, now, carried.head)?.announced();
-        (announced.is_none() || announced == has_seen()).then_some(head)
+        self.overlay(account, carried.head, write.map(|id| (id, was_done)))
     }
 }

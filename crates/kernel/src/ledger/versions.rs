@@ -123,7 +123,7 @@ impl Head {
             return;
         }
         match &change.successor {
-            _ if let Some(to) = self.announced() => self.leave(to, None),
+            _ if self.announced().is_some() => {}
             successor if !self.can_afford(budgets, successor) => {}
             Successor::Record(_) if !opens => {}
             Successor::Record(_) => self.learn(Fact::Changed { by }),

@@ -22,6 +22,17 @@ enum Bug {
     TellsOfALockAtOnce,
     ChangesWhatIsAnnounced,
     IdentifiesAnAnnouncedLock,
+    WithdrawsAboveTheFloor,
+    LeavesUnderAnOldAnnouncement,
+}
+
+/// Whether the log has passed the last entry that a leaving could take under an announcement, and whether the floors have.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Age {
+    #[default]
+    Fresh,
+    Old,
+    Lasting,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -70,7 +81,9 @@ struct World {
     old: (Record, Fate),
     old_floor: (Record, Fate),
     /// The record whose leaving is announced. One box may have logged that leaving, and an order may choose its copy.
-    announced: Option<Record>,
+    stray: Option<Record>,
+    /// What the old fleet's head says of that.
+    announced: Option<Age>,
     opening: u8,
     was_inexact: bool,
     new: Successor,
@@ -113,19 +126,29 @@ impl World {
             is_here && record.version < LAST_VERSION && !is_bound,
             &|it| (it.old.0.version, it.old.0.password) = (record.version + 1, it.opening),
         );
-        step(is_here && self.announced == Some(record), &|it| {
-            (it.old.1, it.announced) = (Fate::Left, None)
+        let is_fresh = self.announced == Some(Age::Fresh);
+        step(is_here && is_fresh && self.stray == Some(record), &|it| {
+            (it.old.1, it.announced, it.stray) = (Fate::Left, None, None)
         });
+        step(is_fresh, &|it| it.announced = Some(Age::Old));
+        let may_withdraw = self.announced == Some(Age::Lasting)
+            || self.announced == Some(Age::Old) && has(Bug::WithdrawsAboveTheFloor);
+        step(is_here && may_withdraw, &|it| it.announced = None);
         step(is_here, &|it| it.old.1 = Fate::Locked);
         step(true, &|it| {
             it.old_floor = it.old;
-            it.announced.take_if(|its| self.old != (*its, Fate::Here));
+            if !is_here {
+                (it.stray, it.announced) = (None, None);
+            } else if !is_fresh {
+                (it.stray, it.announced) = (None, self.announced.and(Some(Age::Lasting)));
+            }
         });
-        let stray = self.announced.map(|it| ((it, Fate::Left), true));
+        let stray = self.stray.map(|it| ((it, Fate::Left), true));
         let copies = [(self.old, false), (self.old_floor, true)];
         for (copy, is_inexact) in copies.into_iter().chain(stray) {
             step(self.opening < LAST_OPENING, &|it| {
-                (it.old, it.old_floor, it.announced) = (copy, copy, None);
+                // Any announcement that the copy has binds more, and no command of an earlier era counts.
+                (it.old, it.old_floor, it.stray, it.announced) = (copy, copy, None, None);
                 it.opening += 1;
                 it.was_inexact |= is_inexact;
             });
@@ -188,7 +211,12 @@ impl World {
                         }
                         None => own.record.version == record.version,
                     };
-                    step(is_here && is_the_same, &|it| it.announced = Some(record));
+                    step(is_here && is_the_same, &|it| {
+                        it.stray = Some(record);
+                        if self.announced.is_none() || !has(Bug::LeavesUnderAnOldAnnouncement) {
+                            it.announced = Some(Age::Fresh);
+                        }
+                    });
                 }
             }
             if let Phone::Parking(own) | Phone::Leaving(own) = phone {
@@ -266,6 +294,8 @@ fn each_rule_for_rollbacks_is_needed() {
         Bug::TellsOfALockAtOnce,
         Bug::ChangesWhatIsAnnounced,
         Bug::IdentifiesAnAnnouncedLock,
+        Bug::WithdrawsAboveTheFloor,
+        Bug::LeavesUnderAnOldAnnouncement,
     ] {
         let found = explore(|it: World| it.check().map(|()| it.successors(Some(bug))));
         assert!(found.is_err(), "{bug:?}");

@@ -159,12 +159,12 @@ impl Moving {
             || is_barred
         {
             Answer::AllowanceSpent.into()
-        } else if let Step::Leave { to, from, .. } = step
+        } else if let Step::Leave { from, .. } = step
             && format >= AFTER_0_3_0
             && scene.head.in_force().is_ok()
-            && scene.head.announced() != Some(to)
+            && !scene.home().has_just_announced(&scene.head)
         {
-            propose(Step::Announce(to, from), false, scene)
+            propose(Step::Announce(from), false, scene)
         } else {
             propose(step, may_evict, scene)
         }
@@ -298,6 +298,16 @@ fn propose(step: Step, may_evict: bool, scene: &mut Scene) -> Next {
         may_evict,
         order,
     }))
+}
+
+/// What a write does first, if the record's leaving is announced. That move may have been cut off long ago.
+pub(super) fn outlast_the_leaving(scene: &mut Scene) -> Option<Next> {
+    let at = (scene.head.announced()).filter(|_| scene.head.in_force().is_ok())?;
+    let last = scene.home().last_entry_to_leave_in(at);
+    Some(match is_lasting(&scene.logs[scene.account.home()], last) {
+        true => propose(Step::Withdraw(at), false, scene),
+        false => Answer::AllowanceSpent.into(),
+    })
 }
 
 /// The answer to an offer, unless the copy that is parked must go.

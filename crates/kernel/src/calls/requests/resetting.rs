@@ -3,6 +3,7 @@
 use hushvault_protocol::Version;
 use hushvault_protocol::wire::{Answer, Objection};
 
+use super::moving::outlast_the_leaving;
 use super::{Decision, Next, Scene};
 use crate::governance::keys::TryId;
 use crate::ledger::command::{Change, Command, Milestone, Write};
@@ -48,7 +49,7 @@ impl Resetting {
             (Ok(_), Some(change)) if !scene.home().can_afford(&scene.head, &change.successor) => {
                 Answer::AllowanceSpent.into()
             }
-            (Ok(_), Some(_)) => self.begin(scene),
+            (Ok(_), Some(_)) => outlast_the_leaving(scene).unwrap_or_else(|| self.begin(scene)),
         }
     }
 

@@ -4,6 +4,7 @@
 use hushvault_protocol::wire::Answer;
 
 use super::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
+use super::moving::outlast_the_leaving;
 use super::tallying::copy_ahead;
 use super::{Decision, Next, Operation, Scene};
 use crate::governance::keys::TryId;
@@ -71,6 +72,9 @@ impl Writing {
         let is_judged = scene.has_judged(&self.attempt);
         if (no_room || is_out_of_allowance(scene.logs, &scene.head)) && !is_judged {
             return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
+        }
+        if !is_judged && let Some(next) = outlast_the_leaving(scene) {
+            return next;
         }
         if let Some(next) = scene.follow_the_settling(self) {
             return next;

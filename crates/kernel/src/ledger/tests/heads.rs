@@ -108,10 +108,9 @@ fn the_largest_head_fits_a_row_and_is_no_larger_than_the_tuning_assumes() {
         heads.push(&head);
         assert!(heads.bytes() <= HEAD_BYTES, "{}", heads.bytes());
 
-        // A deletion leaves an announcement beside a write that is not settled. A change ends it.
+        // A deletion leaves an announcement beside a write that is not settled. No change begins beside one.
         let (mut leaving, parking) = (head.clone(), head.parking().unwrap());
-        let (origin, to) = parking.voucher;
-        leaving.transit = Some(Transit::Announced(to, u32::MAX, Some(origin)));
+        leaving.transit = Some(Transit::Announced(u64::MAX, Some(parking.voucher.0)));
         leaving.past.as_mut().unwrap().unsettled = Some(crate::ledger::versions::Maker::Deletion);
         assert!(leaving.to_bytes().len() <= bytes.len());
 

@@ -21,6 +21,7 @@ use crate::ledger::moves::{Move, Parking, Step, Transit};
 use crate::ledger::record::Sealed;
 use crate::ledger::rulings::NoRecord;
 use crate::ledger::stamps::Stamp;
+use crate::store::Sizes;
 use crate::store::segments::{self, Key, Row};
 
 const TO: Destination = Destination([7; _]);
@@ -796,9 +797,58 @@ fn a_production_fleet_takes_only_the_word_of_the_predecessor_that_its_custodians
     assert_eq!((bench.head().has_left(), bench.deletions()), (true, 0));
 }
 
+const SECRET: [u8; 32] = [1; _];
+const WRITES: [fn(&Bench) -> Operation; 2] = [|it| it.writing(1, RIGHT), |it| it.resetting(1)];
+
+fn leaving_with_its_record() -> Operation {
+    Operation::Move(Moving {
+        asked: Asked::Step(Step::Leave {
+            to: TO,
+            from: 1,
+            enrollment: None,
+        }),
+        secret: Some(ResetSecret::new(SECRET)),
+        names_the_record: true,
+        ..Moving::default()
+    })
+}
+
+fn is_put_off(heard: Decision) -> bool {
+    matches!(heard, Decision::Answer(Answer::AllowanceSpent))
+}
+
+fn command_to(step: Step) -> Command {
+    Command::Move(Move {
+        account: account(),
+        step,
+        may_evict: false,
+        order: [0, 1, 2, 3, 4],
+    })
+}
+
+impl Bench {
+    fn window(&self) -> u64 {
+        Sizes::of(&self.logs[HOME].ledger.in_force().charter).window
+    }
+
+    fn through(&self) -> u64 {
+        self.logs[HOME].ledger.through()
+    }
+
+    /// Home commits so many empty entries, ahead of whatever this box has proposed.
+    fn pass_entries(&mut self, entries: u64) {
+        let home = &mut self.logs[HOME].ledger;
+        for _ in 0..entries {
+            home.begin_next_entry();
+            home.end_entry();
+        }
+        self.cx.seen[HOME] = home.tip().through;
+    }
+}
+
 /// The old fleet, once home has so many entries of a leaving. Nothing else has heard of it.
 fn with_entries_of_a_leaving(entries: usize) -> Bench {
-    let (mut bench, secret) = (Bench::empty(), ResetSecret::new([1; _]));
+    let (mut bench, secret) = (Bench::empty(), ResetSecret::new(SECRET));
     let Operation::Enroll(mut enrollment) = bench.enrolling() else {
         unreachable!()
     };
@@ -807,16 +857,7 @@ fn with_entries_of_a_leaving(entries: usize) -> Bench {
     record.body.reset_check = secret.check();
     *enrollment.record = record.seal_proposed(keys, account());
     bench.serve(Operation::Enroll(enrollment));
-    bench.request(Operation::Move(Moving {
-        asked: Asked::Step(Step::Leave {
-            to: TO,
-            from: 1,
-            enrollment: None,
-        }),
-        secret: Some(secret),
-        names_the_record: true,
-        ..Moving::default()
-    }));
+    bench.request(leaving_with_its_record());
     (0..entries).for_each(|_| bench.apply(HOME));
     bench.requests.dismiss(&mut bench.cx);
     bench.outcome();
@@ -858,52 +899,97 @@ fn no_copy_is_ended_while_an_order_could_bring_its_uncommitted_leaving_back() {
 
 /// A leader that is cut off can log both, and the other boxes then go on with neither.
 #[test]
-fn a_change_that_was_proposed_before_the_announcement_was_committed_makes_nothing_leave() {
-    let writes: [fn(&Bench) -> Operation; 2] = [|it| it.writing(1, RIGHT), |it| it.resetting(1)];
-    for write in writes {
-        let mut bench = with_entries_of_a_leaving(0);
-        let announcement = Move {
-            account: account(),
-            step: Step::Announce(TO, 1),
-            may_evict: false,
-            order: [0, 1, 2, 3, 4],
-        };
-        bench.propose(HOME, Command::Move(announcement));
-        bench.request(write(&bench));
-        bench.commit(HOME);
+fn a_write_that_was_proposed_before_the_announcement_was_committed_does_nothing() {
+    for write in WRITES {
+        let mut bench = with_entries_of_a_leaving(0).on_tpms();
+        let announcement = command_to(Step::Announce(1));
+        bench.propose(HOME, announcement);
+        assert!(is_put_off(bench.serve(write(&bench))));
         assert_eq!(bench.head().in_force(), Ok(1));
-        bench.commit(HOME);
-        assert!(bench.head().has_left());
     }
 }
 
 #[test]
-fn an_announced_record_is_served_and_the_feed_shows_nothing_until_a_change_makes_it_leave() {
-    let mut bench = with_entries_of_a_leaving(2);
-    assert_eq!(bench.head().announced(), Some(TO));
+fn an_announced_record_is_served_and_the_feed_shows_nothing() {
+    let mut bench = with_entries_of_a_leaving(2).on_tpms();
+    assert!(bench.head().announced().is_some());
     assert!(matches!(bench.serve(trying(RIGHT)), Decision::Right { .. }));
     let enrollments = bench.feed().into_iter().filter(|it| it.0 == Kind::Enrolled);
     assert_eq!(enrollments.count(), 1);
-    let heard = bench.serve(bench.writing(1, RIGHT));
-    assert!(matches!(
-        heard,
-        Decision::Answer(Answer::Invalid(Objection::Moved))
-    ));
-    let heard = bench.serve(Operation::Move(Moving::default()));
-    assert!(matches!(heard, Decision::Left(TO, 10)));
 }
 
-/// It may be one that an order has brought back, and whose copy is gone.
+/// The box and the phone die after the announcement. By the next write the new fleet may have been given up.
 #[test]
-fn an_announcement_of_an_earlier_era_binds_nothing_and_loses_no_origin() {
+fn a_move_that_was_cut_off_long_ago_is_finished_by_no_write() {
+    for (write, on_tpms) in WRITES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = with_entries_of_a_leaving(2);
+        if on_tpms {
+            bench = bench.on_tpms();
+            bench.pass_entries(2 * bench.window());
+            bench.wait_for_the_floors();
+        }
+        let heard = bench.serve(write(&bench));
+        assert!(matches!(heard, Decision::Answer(Answer::Changed)));
+        let heard = bench.hears(Operation::Move(Moving::default()));
+        assert_eq!((heard, bench.head().transit), (Whereabouts::Here(2), None));
+    }
+}
+
+/// A host holds back the last `Leave` that any box would propose. The write waits for every entry that could take that.
+#[test]
+fn on_tpms_a_write_waits_until_no_order_can_undo_the_last_entry_that_a_leaving_could_take() {
+    let leaves_in = |late: u64| {
+        let mut bench = with_entries_of_a_leaving(2).on_tpms();
+        let announced = bench.head().announced().unwrap();
+        bench.pass_entries(announced + bench.window() - 1 - bench.through());
+        bench.request(leaving_with_its_record());
+        bench.apply(HOME);
+        bench.requests.dismiss(&mut bench.cx);
+        bench.outcome();
+        bench.pass_entries(announced + late - 1 - bench.through());
+        bench.apply(HOME);
+        assert_eq!(bench.through(), announced + late);
+        bench.head().has_left()
+    };
+    let last = 2 * Bench::empty().window();
+    assert!(leaves_in(last) && !leaves_in(last + 1));
+
+    for (write, late) in WRITES
+        .into_iter()
+        .flat_map(|it| [(it, last - 1), (it, last)])
+    {
+        let mut bench = with_entries_of_a_leaving(2).on_tpms();
+        bench.pass_entries(bench.head().announced().unwrap() + late - bench.through());
+        bench.wait_for_the_floors();
+        assert_eq!(is_put_off(bench.serve(write(&bench))), late < last);
+    }
+}
+
+#[test]
+fn a_late_move_is_announced_anew_and_no_withdrawal_of_the_earlier_announcement_ends_that() {
+    let mut bench = with_entries_of_a_leaving(2).on_tpms();
+    let earlier = bench.head().announced().unwrap();
+    bench.pass_entries(earlier + bench.window() - bench.through());
+    bench.request(leaving_with_its_record());
+    (0..2).for_each(|_| bench.apply(HOME));
+    assert_eq!(bench.head().announced(), Some(bench.through()));
+    let withdrawal = Step::Withdraw(earlier);
+    assert!(!bench.head().is_due(&withdrawal, false));
+    bench.apply(HOME);
+    assert!(bench.head().has_left());
+}
+
+#[test]
+fn a_withdrawal_loses_no_origin_and_the_feed_shows_nothing_of_it() {
     let mut bench = with_entries_of_a_leaving(2);
     let mut head = bench.head();
-    head.transit = Some(Transit::Announced(TO, bench.ticket().era + 1, Some(FROM)));
+    head.transit = Some(Transit::Announced(1, Some(FROM)));
     let bytes = head.to_bytes();
     let row = Row::new(Key::of(account()), &bytes, segments::Record::AsBefore);
     bench.logs[HOME].ledger.store.put(row);
     assert!(bench.has_arrived_from(FROM));
-    let heard = bench.serve(bench.resetting(1));
-    assert!(matches!(heard, Decision::Answer(Answer::Changed)));
+    let feed = bench.feed();
+    bench.commit_alone(HOME, command_to(Step::Withdraw(1)));
     assert_eq!(bench.head().transit, Some(Transit::Arrived(FROM)));
+    assert_eq!(bench.feed(), feed);
 }
