@@ -13,7 +13,7 @@ from http.client import HTTPException
 from pathlib import Path
 from urllib.request import urlopen
 
-from faults import Phase
+from faults import Phase, Site
 from server import Server
 
 # A total's name, and its source if there may be several.
@@ -29,6 +29,8 @@ NET_COUNTS = {
     "Tcp:": ("OutSegs", "InSegs", "RetransSegs", "PassiveOpens", "ActiveOpens"),
     "Udp:": ("OutDatagrams", "InDatagrams", "RcvbufErrors", "SndbufErrors"),
 }
+# Each one's place in /sys/block/*/stat, and its scale.
+DISK_COUNTS = {"reads": (0, 1), "read MB": (2, 512e-6), "writes": (4, 1), "written MB": (6, 512e-6), "share of the time busy": (9, 1e-3)}
 SERVER_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
 LOG_LEADERS = re.compile(r"^hushvault_log_leader\{.*\} (\d+)", re.MULTILINE)
 # Each is added up over the logs.
@@ -79,10 +81,13 @@ def gains(before: dict[Key, float], now: dict[Key, float]) -> dict[str, float]:
 def machine() -> Iterator[tuple[Key, float]]:
     for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:]):
         yield (f"cores: {state}",), int(ticks) / TICKS_PER_S
+    for disk in Path("/sys/block").glob("*/stat"):
+        counts = disk.read_text().split()
+        yield from (((f"{disk.parent.name}: {name}",), int(counts[at]) * scale) for name, (at, scale) in DISK_COUNTS.items())
     snmp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     for kind, wanted in NET_COUNTS.items():
-        counts = zip(*(line for line in snmp if line[0] == kind))
-        yield from (((f"{kind.lower()} {name}",), int(count)) for name, count in counts if name in wanted)
+        pairs = zip(*(line for line in snmp if line[0] == kind))
+        yield from (((f"{kind.lower()} {name}",), int(count)) for name, count in pairs if name in wanted)
     for device in Path("/sys/class/net").glob("*/statistics"):
         for count in ("tx_packets", "tx_bytes", "tx_dropped"):
             yield (f"{device.parent.name}: {count}",), int((device / count).read_text())
@@ -92,8 +97,9 @@ def processes() -> Iterator[tuple[Key, float]]:
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             name, _, rest = (process / "stat").read_text().partition("(")[2].rpartition(")")
-            ticks = sum(map(int, rest.split()[11:13]))
-            yield (f"cores in {name.partition('/')[0]}", process.name), ticks / TICKS_PER_S
+            user, system = map(int, rest.split()[11:13])
+            yield (f"cores in {name.partition('/')[0]}", process.name), (user + system) / TICKS_PER_S
+            yield (f"user cores in {name.partition('/')[0]}", process.name), user / TICKS_PER_S
 
 
 def of_server(server: Server, metrics: str) -> Iterator[tuple[Key, float]]:
@@ -103,6 +109,8 @@ def of_server(server: Server, metrics: str) -> Iterator[tuple[Key, float]]:
             name = (thread / "comm").read_text().strip()
             running_ns, waiting_ns, slices = map(int, (thread / "schedstat").read_text().split())
             yield (f"thread {name}: cores", thread.name), running_ns / 1e9
+            system = int((thread / "stat").read_text().rpartition(")")[2].split()[12])
+            yield (f"thread {name}: cores in Linux", thread.name), system / TICKS_PER_S
             yield (f"thread {name}: waiting for a core", thread.name), waiting_ns / 1e9
             yield (f"thread {name}: wake-ups", thread.name), slices
         for name, total in re.findall(r"^(\w+_bytes): (\d+)", Path(f"/proc/{pid}/io").read_text(), re.MULTILINE):
@@ -136,8 +144,8 @@ def load(path: Path) -> Series:
     return series
 
 
-def save(folder: Path, machines: Machines, slack_ms: int) -> None:
-    text = json.dumps({"clock_slack_ms": slack_ms, **machines})
+def save(folder: Path, machines: Machines, slack_ms: int, start: int, sites: list[Site]) -> None:
+    text = json.dumps({"clock_slack_ms": slack_ms, "start": start, "sites": sites, **machines})
     (folder / "machines.json.gz").write_bytes(gzip.compress(text.encode(), compresslevel=3))
     tables = (table(group, by_host.values()) for group, by_host in machines.items())
     (folder / "machines.txt").write_text("\n".join(tables) + "\n")

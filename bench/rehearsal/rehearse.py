@@ -62,6 +62,15 @@ class Run:
         self.on_loopback = options.me.startswith("127.")
         address = (options.me if self.on_loopback else "", options.port)
         self.board = Board(self.work / "board", options.name, address, options.patience)
+        if options.trace:
+            os.environ["HUSHVAULT_TRACE"] = str(self.work / "trace")
+
+    def post_trace(self) -> None:
+        """A build without timestamps leaves it empty."""
+        if self.options.trace:
+            (self.work / "trace").touch()
+            with (self.work / "trace").open("rb") as lines:
+                subprocess.run(["zstd", "-qfo", self.board.folder / "trace.zst"], stdin=lines, check=True, timeout=self.options.patience)
 
     def hushvault(self, *words: object, check: bool = True, **how: Any) -> subprocess.CompletedProcess[Any]:
         usual = {"timeout": self.options.patience, "stdout": subprocess.DEVNULL}
@@ -129,6 +138,7 @@ def be_server(run: Run) -> bool:
                 server.await_ready(10)
             except RuntimeError as error:
                 server.crashes.append(f"none, but after the soak {error}")
+        run.post_trace()
         run.hear("audited")
         server.notice_crash()
         board.post("crashes", server.crashes)
@@ -161,6 +171,7 @@ def be_generator(run: Run) -> bool:
     with meters.recording(board.folder / "meters.jsonl", start, run.seconds):
         run.hushvault(*bench, "--steps", "load", "--start-at", start, timeout=run.seconds + options.patience)
     board.post("loaded")
+    run.post_trace()
     run.hear("open")
     run.hushvault(*bench, "--steps", "audit")
     histories = [board.folder / f"history-{n}.jsonl" for n in range(len(run.generators))]
@@ -217,7 +228,7 @@ def be_judge(run: Run) -> bool:
     collect(run)
     board.post("collected")
     collected = time.time()
-    passed = conclude(run, slack_ms)
+    passed = conclude(run, slack_ms, start)
     # Long enough for the others to read the last post.
     faults.sleep_until(collected + 5)
     return passed
@@ -261,6 +272,8 @@ def found(run: Run, fleet: Path) -> None:
 def collect(run: Run) -> None:
     def from_machine(host: str) -> None:
         run.board.fetch(host, "meters.jsonl", run.work / "meters" / f"{host}.jsonl")
+        if run.options.trace:
+            run.board.fetch(host, "trace.zst", run.reports / "traces" / f"{host}.zst")
         if host in run.servers:
             role, number, *_ = run.members[run.servers.index(host)]
             prefix = "" if role == "boxes" else "gateway-"
@@ -271,11 +284,11 @@ def collect(run: Run) -> None:
     run.board.for_all(run.servers + run.generators, from_machine)
 
 
-def conclude(run: Run, slack_ms: int) -> bool:
+def conclude(run: Run, slack_ms: int, start: int) -> bool:
     hosts = {role: [it.host for it in run.members if it.role == role] for role in ("boxes", "gateways")}
     machines = {group: {host: meters.load(run.work / "meters" / f"{host}.jsonl") for host in hosts}
                 for group, hosts in (hosts | {"load": run.generators}).items()}
-    meters.save(run.reports, machines, slack_ms)
+    meters.save(run.reports, machines, slack_ms, start, run.sites)
     parts = sorted((run.work / "parts").iterdir())
     words = [*parts, "--out", run.reports, "--checked-apart", "--applied", run.board.folder / "applied.json"]
     merged = run.hushvault("merge", *words, check=False, stdout=subprocess.PIPE, text=True)
@@ -314,6 +327,7 @@ def parse_options() -> argparse.Namespace:
     add("--patience", default=120, type=int, metavar="SECONDS", help="the limit on each stage but the load")
     add("--set", action="append", default=[], metavar="FIELD=VALUE", help="add to every box's config")
     add("--set-gateway", action="append", default=[], metavar="FIELD=VALUE", help="add to every gateway's config")
+    add("--trace", action="store_true", help="collect the timestamps of a traced build, for breakdown.py")
     add("--resume", action="store_true", help="rejoin the run, on a box's machine that lost power")
     return parser.parse_args()
 

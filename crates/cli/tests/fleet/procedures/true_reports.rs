@@ -332,9 +332,17 @@ async fn no_order_is_drafted_on_the_word_of_an_emptied_box_alone() {
     assert_fails(&command(&rig, propose), "which orders are in force");
 }
 
+fn assert_holds_of_the_rehearsal(script: &str) {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("script.py"), script).unwrap();
+    let rehearsal = repository("bench/rehearsal");
+    let command = format!("PYTHONPATH='{}' python3 -B script.py", rehearsal.display());
+    let output = Desk::at(dir.path()).run(&command);
+    assert!(output.status.success(), "{output:?}");
+}
+
 #[test]
 fn the_rehearsal_breaks_a_link_only_between_its_sites_and_in_its_direction() {
-    let dir = TempDir::new().unwrap();
     let script = r#"
 import faults
 members = list(faults.members_of([{"boxes": [it], "gateways": []} for it in "abc"]))
@@ -344,11 +352,34 @@ for kind, stopped in ("cut", ["ab", "ba"]), ("mute", ["ab"]), ("deafen", ["ba"])
     got = [me.host + to for me in members for cut in faults.plan(me, members, script)[1] for to in cut.hosts]
     assert got == stopped, (kind, got)
 "#;
-    fs::write(dir.path().join("links.py"), script).unwrap();
-    let rehearsal = repository("bench/rehearsal");
-    let command = format!("PYTHONPATH='{}' python3 -B links.py", rehearsal.display());
-    let output = Desk::at(dir.path()).run(&command);
-    assert!(output.status.success(), "{output:?}");
+    assert_holds_of_the_rehearsal(script);
+}
+
+#[test]
+fn a_recovery_is_broken_down_rightly_though_no_two_clocks_agree() {
+    let script = r#"
+import breakdown, traces
+rtt_ms = [[0, 80, 200], [80, 0, 150], [200, 150, 0]]
+found = traces.Traces(rtt_ms, [["box", "leader"], ["near"], ["far"]])
+for host, lines in {
+    "load": "phone 7 7 0 0 5000 0 0 more,phone 7 8 0 6000 116000 0 0 right,phone 9 9 0 0 3000000 0 0 right",
+    "gateway": "gateway 7 0 3000 1,gateway 8 0 107000 1",
+    "box": "box 7 500000 500500 502000,box 8 600000 601000 706000,taken 8 3 603000,ruled 3 55 609000 702000,told 8 705000",
+    "leader": "cut 55 2 41 1000 900000,decided 2 40 3 905000,decided 2 42 2 990000",
+    "near": "synced 2 40 9000,synced 2 43 4000",
+}.items():
+    found.add(host, [line + "\n" for line in lines.split(",")] + ["gateway 9 0 30"])
+followed, lost = found.recoveries()
+assert {name: ms for name, ms in followed.parts_ms.items() if ms} == {
+    "open: way": 2, "open: gateway": 1, "open: queue": 0.5, "open: work": 1.5, "phone": 1, "way": 3, "gateway": 1, "queue": 1,
+    "work": 2, "beat": 7, "majority": 80, "sync": 4, "relays": 6, "apply": 2, "horizon": 3, "answer": 1,
+}, followed
+assert followed.parts_ms.keys() == traces.PARTS.keys() and followed.machines == ("load", "gateway", "box", "leader")
+assert (lost.wait_ms, lost.parts_ms) == (3000, {})
+assert [traces.limit_ms(rtt_ms, 0, dead) for dead in (set(), {1}, {0})] == [80, 200, 310]
+assert breakdown.spread(range(1, 46)) == [23, 41, 45]
+"#;
+    assert_holds_of_the_rehearsal(script);
 }
 
 #[test]
