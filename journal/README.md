@@ -106,6 +106,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The target on separate machines, again](the-target-again.md), with a rotation and a million deletions
 - [The target on separate machines, a third time](the-target-a-third-time.md), with large disks
 - [The target on separate machines, a fourth time](the-target-a-fourth-time.md): the storm, broken links, overloads, and 45 boxes with large disks
+- [Where the time goes, at full size](where-the-time-goes.md): one table of steps, machines and limits; where 45 boxes break; and the storm again
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
 - [Calls in rounds](calls-in-rounds.md): what batches gain, with vectors and without, and the two targets that they miss

@@ -18,8 +18,9 @@ import traces
 from faults import Site
 from traces import Recovery
 
-# What a returning box logs at each stage, and how many times. The last of those ends the stage.
-STAGES = {"loaded its ledgers": ("loaded the ledger", 1), "has every snapshot": ('kind="snapshot"', 5), "votes": ('kind="seated"', 5)}
+# What a returning box logs at each stage. The stage ends once it has said so of every log that it names.
+STAGES = {"loaded its ledgers": "loaded the ledger", "has every snapshot": r"log \d caught up", "votes": r"seated in log \d"}
+LOGS = 5
 FIRST_LINE = "this is a test fleet"
 GROUPS = ("boxes", "gateways", "load")
 DISK_THREADS = ("journal", "store")
@@ -119,8 +120,12 @@ def stages_of(log: str) -> Iterator[tuple[float, dict[str, float]]]:
     starts = [n for n, (_, text) in enumerate(lines) if FIRST_LINE in text]
     for first, end in zip(starts[1:], [*starts[2:], len(lines)]):
         began = lines[first][0]
-        found = {stage: [at for at, text in lines[first:end] if words in text][times - 1:] for stage, (words, times) in STAGES.items()}
-        yield began, {stage: moments[0] - began for stage, moments in found.items() if moments}
+        took = {}
+        for stage, pattern in STAGES.items():
+            firsts = {found[0]: at for at, text in reversed(lines[first:end]) if (found := re.search(pattern, text))}
+            if len(firsts) == (LOGS if r"\d" in pattern else 1):
+                took[stage] = max(firsts.values()) - began
+        yield began, took
 
 
 def returns(report: dict[str, Any], start: int, logs: dict[int, str]) -> Iterator[str]:
