@@ -71,6 +71,6 @@ The rule that a write's own head must show the announcement has gone, and so has
 | software TPMs, with a shortened floor | 20 writes were held at no guess, and later went ahead. |
 | the same, and an order that gave up exactness | It brought back three leavings that had never been committed. Every key and count was right. |
 
-One run failed the review's own check with three counts of 8. A repeat traced that to a rival's use of the old password after the change. Another had slow moves, for no cause that it found. It tried no fleet in mid-upgrade, no lock or deletion of an announced record, and no new fleet on TPMs.
+One run failed the review's own check with three counts of 8. In a repeat, each such account had a rival move that used the old password after the change, so the review blamed its check. Another had slow moves, for no cause that it found. It tried no fleet in mid-upgrade, no lock or deletion of an announced record, and no new fleet on TPMs.
 
 It noted one cost on paper. Restored stand-ins can now bring back an uncommitted leaving after a change and a second move that was cut off, and that loses the key.
