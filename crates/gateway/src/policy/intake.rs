@@ -74,9 +74,9 @@ impl Intake {
         (self.now, self.turns) = (now, self.turns.wrapping_add(1));
         let finishes_wait =
             (0..BATCHES_OF_FINISHES).all(|_| read(self, Batch::Whole(Inbox::Finishes)).is_some());
-        self.waited = self.serve(Inbox::Opens, LAG, &mut read);
+        self.waited = self.serve(Inbox::Opens, LAG.mul_f64(knob!("LAG", 1.0)), &mut read);
         let is_busy = finishes_wait || self.waited.is_some();
-        if is_busy && !self.turns.is_multiple_of(TURNS_FOR_A_SPARE_ONE) {
+        if is_busy && !self.turns.is_multiple_of(knob!("SPARE", TURNS_FOR_A_SPARE_ONE.into()) as u32) {
             return true;
         }
         self.serve(Inbox::Spare, STALE, &mut read).is_some() || is_busy
@@ -91,7 +91,7 @@ impl Intake {
     ) -> Option<Duration> {
         let served = read(self, Batch::Whole(inbox));
         let mut front = served;
-        for _ in 0..REFUSED_FOR_EACH_SERVED {
+        for _ in 0..knob!("REFUSE", REFUSED_FOR_EACH_SERVED.into()) as u32 {
             if !self.is_behind || front.is_none_or(|it| self.lag.of_people(it) <= longest) {
                 break;
             }

@@ -21,7 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, MAX_PIECES, Packet};
+use hushvault_edge::packet::{CallId, LONG_WAIT, MAX_PIECES, Packet};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Freshness, Report, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
@@ -436,6 +436,8 @@ impl<W: WayBack> Policy<W> {
         // An `open` that will not be answered in a moment is acknowledged, or its phone would turn to HTTPS and hedge.
         let is_quick = self.boxes.is_near(seat)
             && self.boxes.room(seat) == Some(Room::Everyone)
+            && !(knob!("ACK", 0.0) > 0.0 && now < self.shedding_until)
+            && (knob!("ACK", 0.0) < 2.0 || self.boxes.get(seat).is_some_and(|it| it.has_time_to_lend()))
             && !self.gate.is_narrow(now);
         let call = &self.under_way[key];
         if !is_quick && !call.is_finish && !is_suspect {
@@ -515,7 +517,9 @@ impl<W: WayBack> Policy<W> {
             way,
             id,
             reply: reply.clone(),
-            wait: self.gate.wait(),
+            wait: (self.gate.wait())
+                .mul_f64(1.0 - knob!("SPREAD", 0.0) * f64::from(id.0[7]) / 255.0)
+                .max(self.gate.wait().min(LONG_WAIT)),
         });
         self.deliveries.extend(deliveries);
     }

@@ -166,3 +166,14 @@ const _: () = {
     );
     assert!(HANG_UP.as_millis() < GIVE_UP.as_millis());
 };
+
+/// For measuring only: a number from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *IT
+    }};
+}
+pub(crate) use knob;
