@@ -257,7 +257,12 @@ impl Reader {
         {
             intake.lag.note_suspects(share);
         }
-        is_full.then(|| now.saturating_sub(metas[count - 1].timestamp.unwrap_or(now)))
+        let waited = now.saturating_sub(metas[count - 1].timestamp.unwrap_or(now));
+        if batch == Batch::Overdue(Inbox::Opens) && intake.lag.of_people(waited) > crate::policy::tuning::TOO_LATE.mul_f64(crate::policy::tuning::knob!("FAR", 1000.0)) {
+            let (mut policy, now) = hub.policy();
+            policy.note_too_late(now);
+        }
+        is_full.then_some(waited)
     }
 }
 

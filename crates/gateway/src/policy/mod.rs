@@ -135,9 +135,11 @@ pub struct Policy<W> {
     /// Calls under way that no box has yet, each with the time at which it is due.
     held_calls: VecDeque<(Instant, Key)>,
     shedding_until: Instant,
+    too_late_until: Instant,
     next_number: u64,
     retries: Budget,
     connections: Budget,
+    connections_while_too_late: Budget,
     gate: Gate,
     refusals_told: Budget,
     ticked: Instant,
@@ -161,9 +163,11 @@ impl<W: WayBack> Policy<W> {
             answers: Expiring::new(ANSWER_KEPT, MAX_ANSWERS),
             held_calls: VecDeque::new(),
             shedding_until: now,
+            too_late_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
             connections: Budget::new(CONNECTIONS_PER_S, CONNECTIONS_PER_S, now),
+            connections_while_too_late: Budget::new(CONNECTIONS_WHILE_TOO_LATE_PER_S, 1.0, now),
             gate: Gate::new(now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
@@ -430,7 +434,7 @@ impl<W: WayBack> Policy<W> {
             Event::Forwarded
         });
         self.retries.earn(RETRY_SHARE);
-        self.connections.earn(CONNECTION_SHARE);
+        self.connections.earn(knob!("CS", CONNECTION_SHARE));
         self.boxes.count_call(rank);
         let seat = self.counter_or(key, seat, false, now);
         // An `open` that will not be answered in a moment is acknowledged, or its phone would turn to HTTPS and hedge.
