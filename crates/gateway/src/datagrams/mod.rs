@@ -189,9 +189,15 @@ impl Reader {
         let Ok(mut intake) = hub.ports.intakes[worker].try_lock() else {
             return true;
         };
-        intake.turn(Instant::now(), |intake, batch| {
+        let more = intake.turn(Instant::now(), |intake, batch| {
             self.read_batch(hub, worker, intake, batch)
-        })
+        });
+        if let Some(room) = intake.new_room() {
+            let port = &hub.ports.sockets[Inbox::Opens as usize * hub.ports.workers() + worker];
+            let bytes = room.map_or(KERNEL_BUFFER, |it| it.max(128) * 1152);
+            let _ = socket2::SockRef::from(&port.socket).set_recv_buffer_size(bytes);
+        }
+        more
     }
 
     /// Hands one batch to the policy. If it was full, gives the wait of its last datagram.

@@ -44,6 +44,8 @@ pub struct Intake {
     /// A phone's second copy leaves before the reply to its first arrives, and must not meet another fate.
     fates: Forgetful<1>,
     keys: RandomState,
+    period: (Instant, usize, bool),
+    is_cut: bool,
 }
 
 impl Default for Intake {
@@ -57,6 +59,8 @@ impl Default for Intake {
             now,
             fates: Forgetful::new(1 << 14, FATE_KEPT, now),
             keys: RandomState::new(),
+            period: (now, 0, false),
+            is_cut: false,
         }
     }
 }
@@ -100,6 +104,16 @@ impl Intake {
         served
     }
 
+    pub fn new_room(&mut self) -> Option<Option<usize>> {
+        let (since, read, has_refused) = self.period;
+        if (self.now - since).as_secs_f64() * 1000.0 < knob!("Q", 1e12) {
+            return None;
+        }
+        self.period = (self.now, 0, false);
+        let was_cut = std::mem::replace(&mut self.is_cut, has_refused);
+        (was_cut || has_refused).then_some(has_refused.then_some(read))
+    }
+
     pub fn is_short_of_time(&self) -> bool {
         self.is_behind || self.lag.is_flooded()
     }
@@ -112,6 +126,10 @@ impl Intake {
         source: Source,
         check: impl Fn(&'a [u8]) -> Checked<'a>,
     ) -> Checked<'a> {
+        if let Batch::Whole(Inbox::Opens) | Batch::Overdue(Inbox::Opens) = batch {
+            self.period.1 += 1;
+            self.period.2 |= batch == Batch::Overdue(Inbox::Opens);
+        }
         if !self.is_short_of_time() {
             return check(datagram);
         }
