@@ -14,7 +14,7 @@ use super::courier::{Call, Heard};
 use super::lookout::Lookout;
 use super::timing::{
     COPY_SPACING, EARLIEST_HEDGE, HEAD_START, LATE_PROBE, LOSSY, UNMEASURED, WORK_BELIEVED,
-    doubled, hedge_delay, knob, patience, stall,
+    doubled, hedge_delay, patience, stall,
 };
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
@@ -341,7 +341,7 @@ impl Datagrams {
         if is_at_work {
             self.doubt_at = Some(call.sent_at + WORK_BELIEVED);
         }
-        if is_at_work || (knob!("BUSY", 0.0) > 0.0 && self.answers_pass == Some(true) && call.has_met_overload()) || (self.is_resting() && self.unheard < UNHEARD_TO_DOUBT) {
+        if is_at_work || (self.is_resting() && self.unheard < UNHEARD_TO_DOUBT) {
             // It is the fleet that is in trouble, and handshakes would only add to that.
         } else if !self.visit.call_arrived {
             self.path = Path::LosesCalls;
@@ -414,12 +414,6 @@ impl Datagrams {
             0 => self.visit.begins,
             // The next gateway is as good a place to ask again.
             _ if self.is_resting() => self.leave_at(call),
-            1 if knob!("OPEN", 0.0) > 0.0 && self.visit.call_arrived && call.due.is_zero() => {
-                self.visit.sent_at + patience.max(EARLIEST_HEDGE)
-            }
-            1 if knob!("DUE", 0.0) > 1.0 && self.work(call) > call.due => {
-                self.visit.sent_at + patience.max(EARLIEST_HEDGE) + call.due
-            }
             // A busy site is left only if it ignores this, so it must not wait for the slowest of commits.
             1 if self.work(call) > call.due => {
                 self.visit.sent_at + patience + call.due.min(UNMEASURED)
@@ -427,7 +421,7 @@ impl Datagrams {
             1 => self.visit.sent_at + patience + self.work(call).min(call.due),
             // The gateway has just said that it is still at work.
             sends if self.visit.call_arrived && self.visit.heard_at >= Some(self.visit.sent_at) => {
-                self.visit.sent_at + doubled(patience.max(EARLIEST_HEDGE).max(match knob!("DUE", 0.0) > 0.0 { true => call.due.max(call.work / 2), false => Duration::ZERO }), sends - 2)
+                self.visit.sent_at + doubled(patience.max(EARLIEST_HEDGE), sends - 2)
             }
             sends => self.visit.sent_at + doubled(patience, sends - 2),
         }
@@ -516,7 +510,7 @@ impl Datagrams {
             .cycle()
             .nth(self.visit.scouts + self.visit.hedges);
         // The scout is silent too, and may have gone to the farthest site, or to a dead one. The nearest replies first.
-        let is_lost = knob!("ALL", 1.0) > 0.0 && self.has_scouted && self.tour.nearest().is_none() && !self.is_preparing;
+        let is_lost = self.has_scouted && self.tour.nearest().is_none() && !self.is_preparing;
         let elsewhere = match is_lost && !std::mem::replace(&mut self.has_asked_all, true) {
             true => self.tour.other_sites(),
             false => Vec::from_iter(elsewhere),

@@ -13,7 +13,7 @@ use super::courier::{Call, Heard};
 use super::search::Search;
 use super::timing::{
     CANVASS_AFTER, EARLIEST_HEDGE, FAR, HEAD_START, LOSSY, UNMEASURED, clearly_under, doubled,
-    https_stall, knob, patience,
+    https_stall, patience,
 };
 use super::tour::{Setback, Tour};
 use super::{ConnectionId, Effect, Failure, GatewayId, Turn, earliest};
@@ -116,7 +116,7 @@ impl Https {
         self.tour.begin_call(call.distances.other_site);
         self.search.put_off(turn);
         self.visit = Visit {
-            begins: self.race.map_or(turn.now, |race| race + HEAD_START.mul_f64(knob!("HEAD", 1.0))),
+            begins: self.race.map_or(turn.now, |race| race + HEAD_START),
             ..Visit::default()
         };
     }
@@ -338,7 +338,7 @@ impl Https {
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
         let stays = current == left && setback != Setback::Stalled;
         self.visit = Visit {
-            begins: turn.now + next.rest + UNMEASURED.mul_f64(if self.race.is_some() && current.site != left.site { knob!("AWAY", 0.0) } else { 0.0 }),
+            begins: turn.now + next.rest,
             waited: self.waited(turn.now) * stays.into(),
             probing,
             ..Visit::default()

@@ -167,14 +167,3 @@ impl Backoff {
 pub fn doubled(wait: Duration, times: u32) -> Duration {
     wait * (1 << times.min(4))
 }
-
-/// For measuring only: a number from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}
-pub(crate) use knob;

@@ -372,39 +372,3 @@ fn model_of_a_faults_onset() {
         }
     });
 }
-
-/// For measuring only. Every phone is cold, and of the site that fails.
-#[test]
-#[ignore = "a benchmark"]
-fn model_of_a_phones_noise() {
-    use crate::world::Udp;
-    use hushvault_protocol::pace::Pace;
-    let blocked = Link { udp: Udp::Dropped, ..GOOD };
-    let moods = [("calm", Mood::Serving, 0), ("killed", Mood::DeadInACrowd, 0), ("off", Mood::Off, 0), ("busy 1 s", Mood::Serving, 1000)];
-    for (name, mood, slow) in moods {
-        print!("| {name} |");
-        for link in [NONE, GOOD, blocked.clone()] {
-            let crowd = Crowd::new(link.clone(), false, CALM);
-            let (mut waits, mut packets, mut connections) = (Vec::new(), 0, 0);
-            for seed in 0..1000 {
-                let mut world = World::new(seed, link.clone(), at_home());
-                let random = &mut StdRng::seed_from_u64(seed);
-                world.session = Session::new(crowd.fleet.clone(), "ana", credentials(), at_home(), random).unwrap();
-                world.mood = Box::new(move |it, _| if it.site == HOME { mood } else { Mood::Serving });
-                if slow > 0 {
-                    world.vault.pace = Pace { nearest: ms(330), farthest: ms(800), is_busy: true };
-                    world.conduct = Box::new(move |vault, call| {
-                        let (_, reply) = vault.serve(call);
-                        vec![(if is_finish(call) { ms(slow) } else { ms(50) }, reply)]
-                    });
-                }
-                waits.push(world.wait_for_key());
-                packets += world.seen.packets.len();
-                connections += world.seen.connections;
-            }
-            waits.sort();
-            print!(" {} ({:.1}, {:.1}) |", waits[990].as_millis(), packets as f64 / 1e3, connections as f64 / 1e3);
-        }
-        println!();
-    }
-}

@@ -189,15 +189,9 @@ impl Reader {
         let Ok(mut intake) = hub.ports.intakes[worker].try_lock() else {
             return true;
         };
-        let more = intake.turn(Instant::now(), |intake, batch| {
+        intake.turn(Instant::now(), |intake, batch| {
             self.read_batch(hub, worker, intake, batch)
-        });
-        if let Some(room) = intake.new_room() {
-            let port = &hub.ports.sockets[Inbox::Opens as usize * hub.ports.workers() + worker];
-            let bytes = room.map_or(KERNEL_BUFFER, |it| it.max(128) * 1152);
-            let _ = socket2::SockRef::from(&port.socket).set_recv_buffer_size(bytes);
-        }
-        more
+        })
     }
 
     /// Hands one batch to the policy. If it was full, gives the wait of its last datagram.
@@ -263,12 +257,7 @@ impl Reader {
         {
             intake.lag.note_suspects(share);
         }
-        let waited = now.saturating_sub(metas[count - 1].timestamp.unwrap_or(now));
-        if batch == Batch::Overdue(Inbox::Opens) && intake.lag.of_people(waited) > crate::policy::tuning::TOO_LATE.mul_f64(crate::policy::tuning::knob!("FAR", 1000.0)) {
-            let (mut policy, now) = hub.policy();
-            policy.note_too_late(now);
-        }
-        is_full.then_some(waited)
+        is_full.then(|| now.saturating_sub(metas[count - 1].timestamp.unwrap_or(now)))
     }
 }
 

@@ -22,16 +22,8 @@ impl<W: WayBack> Policy<W> {
         self.gate.wait().max(LONG_WAIT)
     }
 
-    /// People's opens have waited for [`TOO_LATE`].
-    pub fn note_too_late(&mut self, now: Instant) {
-        self.too_late_until = now + WAIT_PERIOD;
-    }
-
     /// Phones that hear nothing connect. If all were accepted, even to be reset, still more would hear nothing.
     pub fn has_time_for_a_connection(&mut self, now: Instant) -> bool {
-        if now < self.too_late_until {
-            return self.connections_while_too_late.spend(now);
-        }
         !self.is_shedding(now) || self.connections.spend(now)
     }
 

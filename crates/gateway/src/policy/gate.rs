@@ -74,7 +74,7 @@ impl Gate {
     }
 
     pub fn note_answer(&mut self) {
-        self.window += knob!("GAIN", WINDOW_GAIN);
+        self.window += WINDOW_GAIN;
         self.answered += 1.0;
     }
 
@@ -110,7 +110,7 @@ impl Gate {
     /// so that a box's stall sends nobody away for long.
     pub fn tick(&mut self, now: Instant) {
         if now - self.revised >= WAIT_PERIOD {
-            let wanted = TOLD_FOR_EACH.mul_f64(knob!("TOLD", 1.0) * self.refused / (self.answered + 1.0));
+            let wanted = TOLD_FOR_EACH.mul_f64(self.refused / (self.answered + 1.0));
             let longest = LONGEST_TOLD.min(self.wait + 5 * WAIT_PERIOD);
             self.wait = wanted.clamp(SHORTEST_TOLD, longest);
             (self.answered, self.refused) = (self.answered / 2.0, self.refused / 2.0);

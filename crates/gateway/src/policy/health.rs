@@ -187,7 +187,7 @@ impl Health {
     /// The part of the price that spreads calls over a site's boxes.
     fn price_of_excess(&self, now: Instant) -> Duration {
         let load_percent = self.state.map_or(0, |state| state.load_percent);
-        let fill_per_s = knob!("FILL", FILL_PER_S) * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
+        let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
         let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();
         PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
     }

@@ -44,8 +44,6 @@ pub struct Intake {
     /// A phone's second copy leaves before the reply to its first arrives, and must not meet another fate.
     fates: Forgetful<1>,
     keys: RandomState,
-    period: (Instant, usize, bool),
-    is_cut: bool,
 }
 
 impl Default for Intake {
@@ -59,8 +57,6 @@ impl Default for Intake {
             now,
             fates: Forgetful::new(1 << 14, FATE_KEPT, now),
             keys: RandomState::new(),
-            period: (now, 0, false),
-            is_cut: false,
         }
     }
 }
@@ -78,9 +74,9 @@ impl Intake {
         (self.now, self.turns) = (now, self.turns.wrapping_add(1));
         let finishes_wait =
             (0..BATCHES_OF_FINISHES).all(|_| read(self, Batch::Whole(Inbox::Finishes)).is_some());
-        self.waited = self.serve(Inbox::Opens, LAG.mul_f64(knob!("LAG", 1.0)), &mut read);
+        self.waited = self.serve(Inbox::Opens, LAG, &mut read);
         let is_busy = finishes_wait || self.waited.is_some();
-        if is_busy && !self.turns.is_multiple_of(knob!("SPARE", TURNS_FOR_A_SPARE_ONE.into()) as u32) {
+        if is_busy && !self.turns.is_multiple_of(TURNS_FOR_A_SPARE_ONE) {
             return true;
         }
         self.serve(Inbox::Spare, STALE, &mut read).is_some() || is_busy
@@ -95,23 +91,13 @@ impl Intake {
     ) -> Option<Duration> {
         let served = read(self, Batch::Whole(inbox));
         let mut front = served;
-        for _ in 0..knob!("REFUSE", REFUSED_FOR_EACH_SERVED.into()) as u32 {
+        for _ in 0..REFUSED_FOR_EACH_SERVED {
             if !self.is_behind || front.is_none_or(|it| self.lag.of_people(it) <= longest) {
                 break;
             }
             front = read(self, Batch::Overdue(inbox));
         }
         served
-    }
-
-    pub fn new_room(&mut self) -> Option<Option<usize>> {
-        let (since, read, has_refused) = self.period;
-        if (self.now - since).as_secs_f64() * 1000.0 < knob!("Q", 1e12) {
-            return None;
-        }
-        self.period = (self.now, 0, false);
-        let was_cut = std::mem::replace(&mut self.is_cut, has_refused);
-        (was_cut || has_refused).then_some(has_refused.then_some(read))
     }
 
     pub fn is_short_of_time(&self) -> bool {
@@ -126,10 +112,6 @@ impl Intake {
         source: Source,
         check: impl Fn(&'a [u8]) -> Checked<'a>,
     ) -> Checked<'a> {
-        if let Batch::Whole(Inbox::Opens) | Batch::Overdue(Inbox::Opens) = batch {
-            self.period.1 += 1;
-            self.period.2 |= batch == Batch::Overdue(Inbox::Opens);
-        }
         if !self.is_short_of_time() {
             return check(datagram);
         }

@@ -46,7 +46,7 @@ impl Lag {
     /// `waited` is of a batch's last datagram, or zero if the socket is empty. Says whether the gateway is behind.
     pub fn note(&mut self, waited: Duration, now: Instant) -> bool {
         let is_shedding = self.shedding_until > Some(now);
-        if waited < LAG.mul_f64(knob!("LAG", 1.0)) {
+        if waited < LAG {
             self.late_since = None;
         } else if now - *self.late_since.get_or_insert(now) >= LAG_BORNE || is_shedding {
             self.shedding_until = Some(now + LAG_KEPT);

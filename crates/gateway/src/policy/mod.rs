@@ -21,7 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, LONG_WAIT, MAX_PIECES, Packet};
+use hushvault_edge::packet::{CallId, MAX_PIECES, Packet};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Freshness, Report, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
@@ -135,11 +135,9 @@ pub struct Policy<W> {
     /// Calls under way that no box has yet, each with the time at which it is due.
     held_calls: VecDeque<(Instant, Key)>,
     shedding_until: Instant,
-    too_late_until: Instant,
     next_number: u64,
     retries: Budget,
     connections: Budget,
-    connections_while_too_late: Budget,
     gate: Gate,
     refusals_told: Budget,
     ticked: Instant,
@@ -163,11 +161,9 @@ impl<W: WayBack> Policy<W> {
             answers: Expiring::new(ANSWER_KEPT, MAX_ANSWERS),
             held_calls: VecDeque::new(),
             shedding_until: now,
-            too_late_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
             connections: Budget::new(CONNECTIONS_PER_S, CONNECTIONS_PER_S, now),
-            connections_while_too_late: Budget::new(CONNECTIONS_WHILE_TOO_LATE_PER_S, 1.0, now),
             gate: Gate::new(now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
@@ -434,14 +430,12 @@ impl<W: WayBack> Policy<W> {
             Event::Forwarded
         });
         self.retries.earn(RETRY_SHARE);
-        self.connections.earn(knob!("CS", CONNECTION_SHARE));
+        self.connections.earn(CONNECTION_SHARE);
         self.boxes.count_call(rank);
         let seat = self.counter_or(key, seat, false, now);
         // An `open` that will not be answered in a moment is acknowledged, or its phone would turn to HTTPS and hedge.
         let is_quick = self.boxes.is_near(seat)
             && self.boxes.room(seat) == Some(Room::Everyone)
-            && !(knob!("ACK", 0.0) > 0.0 && now < self.shedding_until)
-            && (knob!("ACK", 0.0) < 2.0 || self.boxes.get(seat).is_some_and(|it| it.has_time_to_lend()))
             && !self.gate.is_narrow(now);
         let call = &self.under_way[key];
         if !is_quick && !call.is_finish && !is_suspect {
@@ -521,9 +515,7 @@ impl<W: WayBack> Policy<W> {
             way,
             id,
             reply: reply.clone(),
-            wait: (self.gate.wait())
-                .mul_f64(1.0 - knob!("SPREAD", 0.0) * f64::from(id.0[7]) / 255.0)
-                .max(self.gate.wait().min(LONG_WAIT)),
+            wait: self.gate.wait(),
         });
         self.deliveries.extend(deliveries);
     }

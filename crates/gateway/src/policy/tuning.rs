@@ -123,9 +123,6 @@ pub const DATAGRAMS_OF_A_PHONE: u32 = 48;
 /// While it refuses datagrams, each call that it sends on earns this much of a new connection.
 pub const CONNECTION_SHARE: f64 = 0.125;
 pub const CONNECTIONS_PER_S: f64 = 200.0;
-/// A refusal this late draws a copy, and soon a handshake. Until they are prompt again, it takes only so many connections.
-pub const TOO_LATE: Duration = ms(25);
-pub const CONNECTIONS_WHILE_TOO_LATE_PER_S: f64 = 20.0;
 
 // Suspects.
 
@@ -169,14 +166,3 @@ const _: () = {
     );
     assert!(HANG_UP.as_millis() < GIVE_UP.as_millis());
 };
-
-/// For measuring only: a number from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}
-pub(crate) use knob;

@@ -72,7 +72,6 @@ impl Crowding {
                 return true;
             }
             if self.is_overdue(Instant::now()) {
-                if crate::policy::tuning::knob!("NAP", 0.0) > 0.0 && self.connections.turned_away() % 8 == 0 { tokio::time::sleep(BUSY_TICK).await; }
                 self.connections.count_turned_away();
                 break;
             }
