@@ -135,6 +135,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Counting a pass in one place](counting-in-one-place.md), in place of gossip through the logs; and [counts that grow](counts-that-grow.md)
 - [The cliff](the-cliff.md): why more load got fewer people served
 - [Refusing once](refusing-once.md), [three inboxes](three-inboxes.md) and [refusing in the network driver](refusing-in-the-driver.md): a gateway that is short of CPU
+- [Two states of a full gateway](two-states-of-a-full-gateway.md), and what phones' timers can save
 - [Trying to starve people](starving-people.md) under the new admission, and overloads on a quiet machine
 - [Forgotten passwords](forgotten-passwords.md) draw on all lanes' allowance
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
