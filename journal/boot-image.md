@@ -106,3 +106,9 @@ The shortening had lost four things that still hold: use the pass secret that is
 **Three defaults changed:** [an old config](bugs/old-config-revives-a-gateway.md), [an unproven chip](bugs/signing-for-an-unproven-chip.md), and [the exit code for a slow fleet](bugs/status-misleads.md). Under the same pauses, ten runs then gave 0 seven times and 3 three times. The new init ran in an image that was repacked by hand, with no box.
 
 **Not tried:** a crafted ext4 that passes `e2fsck`, malformed messages under the channel's key, a hostile name or time server, input on the serial port, and the firmware's own parsers.
+
+## The release's checks
+
+On `737e699a`, `.ci/release --image` built the programs and the image twice, in two folders, and the bytes were the same.
+
+`life` then **failed** on that image, in its step for a revoked gateway, which had never run. The step before it left its deliberately bad config in the operator's `config.toml`. So `hushvault config` took the fleet for one with logins, tried `ssh`, and rightly failed. The bad config now has a file of its own, and no demand changed. All twelve steps then passed, and so did `rebooting`.

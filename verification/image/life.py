@@ -95,8 +95,8 @@ def the_channel_refuses_strangers_and_bad_files() -> None:
     assert "no channel opens" in refusal(lambda: host("stop", "--key=stranger.key", BOXES[0]))
     Path("cut.efi").write_bytes(IMAGE.read_bytes()[:-4096])
     assert "not a whole boot image" in refusal(lambda: host("stage", "cut.efi"))
-    Path("config.toml").write_text(config().replace("/data/chip/", "/run/chip/"))
-    assert "must have chip =" in refusal(lambda: host("configure", "config.toml"))
+    Path("bad.toml").write_text(config().replace("/data/chip/", "/run/chip/"))
+    assert "must have chip =" in refusal(lambda: host("configure", "bad.toml"))
     assert host("status").count("box=running") == 3
     ok("the channel refuses a stranger, half an image and a config that would lose the chip")
 
