@@ -177,7 +177,8 @@ impl World {
     pub fn record_marks(&mut self, index: usize) {
         let (machine, watch) = (&self.machines[index], &mut self.watch);
         let era = machine.hardware.marks().era;
-        watch.has_skipped_an_era |= era > self.custodians.highest_era().max(watch.era + 1);
+        let next = watch.era.saturating_add(1);
+        watch.has_skipped_an_era |= era > self.custodians.highest_era().max(next);
         watch.era = era.max(watch.era);
         for (marks, mark) in watch.marks.iter_mut().zip(machine.hardware.marks().logs) {
             let highest = &mut marks[usize::from(machine.seat)];
