@@ -211,14 +211,7 @@ impl Driver {
 
     fn take_request(&mut self, Requested(requests, reply): Requested) {
         for (number, request) in requests {
-            let id =
-                2 * self.next_request_id() + u64::from(hushvault_protocol::trace::is_tag(number));
-            if id % 2 == 1 {
-                hushvault_protocol::trace::line(format_args!(
-                    "taken {number} {id} {}",
-                    hushvault_protocol::trace::now()
-                ));
-            }
+            let id = self.next_request_id();
             self.waiting.insert(id, (number, reply.clone()));
             (self.engine).handle(policy::Event::Vault(Event::Request(id, request)));
         }
@@ -238,12 +231,6 @@ impl Driver {
             }
             Effect::Outcome(id, outcome) => {
                 if let Some((number, to)) = self.waiting.remove(&id) {
-                    if id % 2 == 1 {
-                        hushvault_protocol::trace::line(format_args!(
-                            "told {number} {}",
-                            hushvault_protocol::trace::now()
-                        ));
-                    }
                     to.send((number, outcome)).ok();
                 }
             }

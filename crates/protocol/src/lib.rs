@@ -28,7 +28,6 @@ pub mod signed_file;
 pub mod symmetric;
 pub mod text;
 pub mod token;
-pub mod trace;
 pub mod wire;
 pub mod wrap;
 

@@ -105,8 +105,6 @@ impl Call {
 }
 
 pub struct Courier {
-    /// The tag of its first call, and when the present try and the present call were first sent.
-    traced: (Option<u64>, Option<u64>, u64),
     datagrams: Option<Datagrams>,
     https: Https,
     /// Whether HTTPS has a part in this call at present.
@@ -144,7 +142,6 @@ impl Courier {
             .flatten();
         let https = Tour::new(fleet, home, |_| true, lot).expect("the home site has a gateway");
         Self {
-            traced: (None, None, 0),
             datagrams: datagrams.map(|tour| {
                 Datagrams::new(
                     tour,
@@ -175,15 +172,6 @@ impl Courier {
         credentials: Arc<Credentials>,
         turn: &mut Turn,
     ) {
-        if *self
-            .traced
-            .0
-            .get_or_insert(hushvault_protocol::trace::tag(&sealed.bytes))
-            != 0
-        {
-            self.traced.2 = hushvault_protocol::trace::now();
-            self.traced.1.get_or_insert(self.traced.2);
-        }
         let (id, probe_id) = (CallId::taking_waits(turn.bytes()), CallId(turn.bytes()));
         let call = Call {
             sealed,
@@ -206,10 +194,6 @@ impl Courier {
         (self.call, self.by_https, self.obstacle) = (Some(call), false, Obstacle::Unreachable);
         self.rejected_by.clear();
         self.advance(turn);
-    }
-
-    pub fn is_traced(&self) -> bool {
-        self.traced.1.is_some() || self.traced.0.is_some_and(|it| it != 0)
     }
 
     pub fn stop(&mut self) {
@@ -365,23 +349,6 @@ impl Courier {
                 if let Some((answer, salt)) = answer.as_ref().zip(sealed.0.first_chunk()) {
                     self.distances = Distances::new(Pace::from_salt(salt).unwrap_or_default());
                     self.quick_sites = QuickSites::from_salt(salt, answer);
-                    if let (Some(session), Some(began), sent) = self.traced {
-                        let kind = match answer {
-                            Answer::Exchange { .. } | Answer::Ticket(_) | Answer::Again => "more",
-                            Answer::Key { .. } => "right",
-                            Answer::Wrong { .. } => "wrong",
-                            _ => "other",
-                        };
-                        self.traced.1.take_if(|_| kind != "more");
-                        let (tag, now) = (
-                            hushvault_protocol::trace::tag(&call.sealed.bytes),
-                            hushvault_protocol::trace::now(),
-                        );
-                        let (site, home) = (from.site, self.home.unwrap_or(0));
-                        hushvault_protocol::trace::line(format_args!(
-                            "phone {session} {tag} {began} {sent} {now} {site} {home} {kind}"
-                        ));
-                    }
                     return Some(Heard::Answer);
                 }
                 Hint::Unreadable

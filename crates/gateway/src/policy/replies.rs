@@ -199,14 +199,6 @@ impl<W: WayBack> Policy<W> {
             return;
         };
         self.call_seconds.observe((now - call.since).as_secs_f64());
-        if let (tag @ 1.., Reply::Answer(_)) = (hushvault_protocol::trace::tag(&call.bytes), &reply)
-        {
-            let (site, took) = (self.boxes.site, call.since.elapsed().as_micros());
-            hushvault_protocol::trace::line(format_args!(
-                "gateway {tag} {site} {took} {}",
-                call.tried.len()
-            ));
-        }
         let (is_finish, earlier) = (call.is_finish, self.deliveries.len());
         match reply {
             // That was one box's word, and the others had no time for the call, or were not asked.

@@ -15,7 +15,7 @@ use super::tuning::*;
 pub type Seat = u8;
 
 pub struct Boxes {
-    pub site: u8,
+    site: u8,
     /// Where this gateway starts among the boxes of other sites.
     first_far: usize,
     /// `None` while there is no link.

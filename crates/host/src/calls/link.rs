@@ -37,8 +37,6 @@ pub struct Delivery {
     link: Arc<Link>,
     number: u64,
     arrived: Instant,
-    /// Its tag, and when a thread took it.
-    pub traced: (u64, u64),
     bytes: Vec<u8>,
     pub priority: Priority,
 }
@@ -201,7 +199,6 @@ impl Delivery {
             link: link.clone(),
             number,
             arrived: Instant::now(),
-            traced: (hushvault_protocol::trace::tag(bytes), 0),
             bytes: bytes.into(),
             priority,
         }
@@ -212,9 +209,6 @@ impl Delivery {
     }
 
     pub fn take_bytes(&mut self) -> Vec<u8> {
-        if self.traced.0 != 0 {
-            self.traced.1 = hushvault_protocol::trace::now();
-        }
         std::mem::take(&mut self.bytes)
     }
 
@@ -230,11 +224,6 @@ impl Delivery {
         let admission = &self.link.calls.admission;
         if let Reply::Hint(_) = ending.reply {
             admission.uses.unserved(admission.now(), &self.priority);
-        }
-        if let ((tag @ 1.., begun), Reply::Answer(_)) = (self.traced, &ending.reply) {
-            let now = hushvault_protocol::trace::now();
-            let arrived = now - self.arrived.elapsed().as_micros() as u64;
-            hushvault_protocol::trace::line(format_args!("box {tag} {arrived} {begun} {now}"));
         }
         let histograms = &self.link.calls.metrics.call_seconds;
         let histogram = histograms.get_or_create_owned(&[("result", ending.name)]);

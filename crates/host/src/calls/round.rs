@@ -160,18 +160,8 @@ impl Worker {
                     Step::Read(reading) => readers.push((reading.wants(), (delivery, reading))),
                     Step::Request(request, requesting) => {
                         self.last_number += 1;
-                        let number = match delivery.traced.0 {
-                            tag if tag != 0 && !self.requesting.contains_key(&tag) => {
-                                hushvault_protocol::trace::line(format_args!(
-                                    "asked {tag} {}",
-                                    hushvault_protocol::trace::now()
-                                ));
-                                tag
-                            }
-                            _ => self.last_number,
-                        };
-                        requests.push((number, request));
-                        (self.requesting).insert(number, (delivery, requesting, now));
+                        requests.push((self.last_number, request));
+                        (self.requesting).insert(self.last_number, (delivery, requesting, now));
                     }
                 }
             }

@@ -43,11 +43,6 @@ impl Pacing {
         for (turn, Reverse((_, who))) in queue.into_iter().enumerate() {
             let has_turn = turn < LAGGARDS_IN_TURN;
             let appends = if has_turn { APPENDS_IN_TURN } else { 1 };
-            let appends = if hushvault_protocol::trace::tries("no-turns") {
-                APPENDS_IN_FLIGHT
-            } else {
-                appends
-            };
             paces.push((who, Pace::Window(appends)));
         }
         paces

@@ -212,21 +212,17 @@ impl State {
             self.ticket = None;
             return Some(self.fail(Obstacle::FalseFleet));
         };
-        let is_traced = self.courier.is_traced();
-        let mut seal = |finish: &Finish| loop {
-            let sealed = held.ticket.seal(finish, turn.bytes());
-            if !is_traced || hushvault_protocol::trace::tag(&sealed.bytes) != 0 {
-                break sealed;
-            }
-        };
-        let mut sealed = seal(&finish);
+        let mut sealed = held.ticket.seal(&finish, turn.bytes());
         let unanchored = match (finish, &attempt.deed, &mut self.anchor) {
             (Finish::Try(it), Deed::Try { typed, .. }, Some(anchor)) if !held.takes_no_anchor => {
                 let typo = self.memory.typo(&running.operation.intent);
                 let anchor = (typo.and_then(|it| it.anchor)).unwrap_or_else(|| anchor.get());
                 let anchored = Finish::AnchoredTry(it, typed.offset_from(&anchor));
                 attempt.anchor = Some(anchor);
-                Some(std::mem::replace(&mut sealed, seal(&anchored)))
+                Some(std::mem::replace(
+                    &mut sealed,
+                    held.ticket.seal(&anchored, turn.bytes()),
+                ))
             }
             _ => None,
         };

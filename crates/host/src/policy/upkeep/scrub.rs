@@ -72,9 +72,6 @@ impl Scrub {
             if files.stands_on(&check.name()) {
                 let is_urgent = is_awaited || cx.shared.duty == Duty::Nothing;
                 let stretch = if is_urgent { 0.0 } else { CHECK_STRETCH };
-                let rests = cx.shared.duty == Duty::Nothing
-                    && hushvault_protocol::trace::tries("check-rests");
-                let stretch = if rests { SCRUB_STRETCH } else { stretch };
                 self.is_checking = true;
                 cx.store(log, Task::Check(check, stretch));
             }

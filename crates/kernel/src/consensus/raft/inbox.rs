@@ -13,7 +13,6 @@ use crate::consensus::context::Context;
 #[derive(Default)]
 pub(super) struct Inbox {
     batches: VecDeque<Bytes>,
-    arrivals: VecDeque<u64>,
     bytes: usize,
     next_entry: Duration,
     /// For each box of this site, a bit for each of the last beats that had no batch of it. The lowest is the next beat's.
@@ -34,7 +33,6 @@ impl Inbox {
         if self.bytes + batch.len() <= MAX_INBOX_BYTES {
             self.bytes += batch.len();
             self.batches.push_back(batch);
-            self.arrivals.push_back(hushvault_protocol::trace::now());
         }
     }
 
@@ -75,15 +73,6 @@ impl Inbox {
                 .pop_front_if(|batch| entry.is_empty() || entry.len() + batch.len() <= ENTRY_BYTES)
             {
                 entry.extend_from_slice(&batch);
-                let (name, now) = (
-                    hushvault_protocol::trace::name(&batch),
-                    hushvault_protocol::trace::now(),
-                );
-                let waited = now.saturating_sub(self.arrivals.pop_front().unwrap_or(now));
-                let (log, index) = (node.log, node.raw.raft.raft_log.last_index() + 1);
-                hushvault_protocol::trace::line(format_args!(
-                    "cut {name} {log} {index} {waited} {now}"
-                ));
             }
             self.bytes -= entry.len();
             // If Raft drops it, the boxes send their batches again.

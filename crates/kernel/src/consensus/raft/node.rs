@@ -259,15 +259,7 @@ impl Node {
             _ => None,
         };
         // Raft reports messages from nodes that it no longer knows, which need nothing done.
-        let (from, before) = (frame.from.seat(), self.raw.raft.raft_log.committed);
         let _ = self.raw.step(frame.into());
-        let (log, index) = (self.log, self.raw.raft.raft_log.committed);
-        if self.leads() && index > before {
-            hushvault_protocol::trace::line(format_args!(
-                "decided {log} {index} {from} {}",
-                hushvault_protocol::trace::now()
-            ));
-        }
         self.forget_refused_pre_votes();
         let taken = self
             .raw
@@ -373,16 +365,6 @@ impl Node {
         let mut messages = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.edits <= edits) {
             self.note_persisted(held.ready);
-            if let Some(index) = held
-                .messages
-                .iter()
-                .filter(|it| is_ack(it))
-                .map(|it| it.index)
-                .max()
-            {
-                let (log, took) = (self.log, (cx.now - held.since).as_micros());
-                hushvault_protocol::trace::line(format_args!("synced {log} {index} {took}"));
-            }
             messages.extend(held.messages);
         }
         if self.abstains {

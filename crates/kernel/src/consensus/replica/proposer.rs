@@ -43,7 +43,6 @@ struct Pending {
     waiters: Waiters,
     batch: Bytes,
     closed: Duration,
-    closed_us: u64,
     sent: Option<Sent>,
 }
 
@@ -215,7 +214,6 @@ impl Proposer {
                 waiters,
                 batch,
                 closed: cx.now,
-                closed_us: hushvault_protocol::trace::now(),
                 sent: None,
             },
         );
@@ -269,25 +267,11 @@ impl Proposer {
             waiters,
             closed,
             sent,
-            closed_us,
-            batch,
+            ..
         }) = self.pending.remove(&number)
         else {
             return Vec::new();
         };
-        for id in waiters
-            .commands
-            .iter()
-            .chain(&waiters.barriers)
-            .flatten()
-            .filter(|it| *it % 2 == 1)
-        {
-            let (name, now) = (
-                hushvault_protocol::trace::name(&batch),
-                hushvault_protocol::trace::now(),
-            );
-            hushvault_protocol::trace::line(format_args!("ruled {id} {name} {closed_us} {now}"));
-        }
         // It may be the first copy that has committed, so a later one proves nothing.
         self.got_through = self
             .got_through
