@@ -85,7 +85,7 @@ def of_flood(calls: list[Line], attacks: list[Line]) -> Iterator[Finding]:
 
 def of_timetable(calls: list[Line], scenes: list[Line], darks: list[Line]) -> Iterator[Finding]:
     spans = [(scene["at"], after["at"]) for scene, after in pairwise(scenes) if scene["name"] in TIMETABLED]
-    excused = [(dark["start"] - LATEST_S, dark["at"] + GRACE + 0.3) for dark in darks if not dark["boxes"]]
+    excused = [(dark["start"] - LATEST_S, dark["at"] + GRACE + 0.1) for dark in darks if not dark["boxes"]]
     excused += [(scene["at"] - LATEST_S, scene["at"]) for scene in scenes if scene["name"] not in TIMETABLED]
     for call in calls:
         ordinary = call["role"] in ("story", "https", "misled", "stalled") and "box" not in call and call["deadline_ms"] >= 10000

@@ -79,13 +79,18 @@ class RoughScenes(FleetScenes):
         await sleep(seconds)
         self.fleet.resume(servers)
 
-    async def cut(self, servers: Servers, seconds: float, way: str = "both") -> None:
+    async def frozen_majority(self, majority: Servers, seconds: float) -> None:
+        self.fleet.pause(majority)
+        await self.unanswerable(seconds)
+        self.fleet.resume(majority)
+
+    async def cut(self, servers: Servers, meanwhile: Fault, way: str = "both") -> None:
         pairs = both_ways(servers, self.fleet.servers)
         pairs = {"both": pairs, "out": pairs[0::2], "in": pairs[1::2]}[way]
         self.cuts += pairs
         with self.fleet.ailing("cut", servers):
             self.fleet.firewall(cut=self.cuts)
-            await sleep(seconds)
+            await meanwhile
             for pair in pairs:
                 self.cuts.remove(pair)
             self.fleet.firewall(cut=self.cuts)
@@ -95,8 +100,12 @@ class RoughScenes(FleetScenes):
             await sleep(seconds)
 
     async def unanswerable(self, seconds: float, boxes: Servers | None = None) -> None:
+        """Await it inside its fault. On a timer of its own it can outlast that, if this tool stalls."""
         async with self.dark(boxes):
-            await sleep(seconds - 0.3)
+            await sleep(seconds - 0.1)
+
+    async def island(self, servers: Servers, seconds: float, way: str = "both") -> None:
+        await self.cut(servers, self.unanswerable(seconds, [server for server in servers if server.disk]), way)
 
     async def powerless(self, boxes: Servers, seconds: float) -> None:
         await self.fleet.cut_power(boxes, self.rng)
@@ -115,7 +124,7 @@ class RoughScenes(FleetScenes):
         await self.timetable(
             (0, self.dead(self.at(0), 6)), (3, self.frozen(self.at(3), 6)), (11, self.dead(gateways[:1], 4)), (12, self.frozen(gateways[1:], 4)),
             (18, self.dead(self.at(1), 4, "old")), (20, self.frozen(self.at(2), 2)), (26, self.frozen(self.at(4), 1)), (29, self.frozen(self.at(0), 3)),
-            (36, self.frozen(self.rng.sample(self.boxes, self.spare + 1), 6)), (36, self.unanswerable(6)),
+            (36, self.frozen_majority(self.rng.sample(self.boxes, self.spare + 1), 6)),
             (50, self.dead(self.rng.sample(self.boxes, self.spare), 7, "empty")), (68, self.frozen(self.at(3), 3)))
 
     async def rolling_restart(self) -> None:
@@ -143,12 +152,11 @@ class RoughScenes(FleetScenes):
         """Two sites are islands and others lose power, so a bare majority is left. Links fail one way while a clock is wrong. Then no majority is left."""
         islands = self.boxes_at(2) + self.boxes_at(4)
         await self.timetable(
-            (0, self.cut(self.at(2), 8)), (0, self.cut(self.at(4), 8)), (0, self.unanswerable(8, islands)),
+            (0, self.island(self.at(2), 8)), (0, self.island(self.at(4), 8)),
             (1, self.powerless(self.boxes_at(0)[:self.spare - len(islands)], 5)),
-            (12, self.cut(self.boxes_at(1), 5, "out")), (12, self.unanswerable(5, self.boxes_at(1))),
-            (14, self.cut(self.boxes_at(3), 5, "in")), (14, self.unanswerable(5, self.boxes_at(3))),
+            (12, self.island(self.boxes_at(1), 5, "out")), (14, self.island(self.boxes_at(3), 5, "in")),
             (12, self.bad("skew", self.boxes_at(2)[:1], 7, clock_ahead_s=-30)),
-            (23, self.cut(self.at(0), 6)), (23, self.cut(self.at(1), 6)), (23, self.cut(self.at(3), 6)), (23, self.unanswerable(6)))
+            (23, self.cut(self.at(0), self.cut(self.at(1), self.cut(self.at(3), self.unanswerable(6))))))
 
     async def bad_disks(self) -> None:
         """Rebuilds, from old, empty, damaged and full disks."""
