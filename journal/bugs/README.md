@@ -404,6 +404,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A leader that could commit nothing took calls, and said that it was ready](stuck-leader-takes-calls.md)
 - [A whole box that missed a reopening waited for a slow one](whole-latecomer-waits.md)
 - [A power cut as a seat was added kept three boxes of four closed](new-seat-has-no-say.md)
+- [Damage that all boxes share stops every call for a while](shared-damage-stops-every-box.md) \*
 
 ## Right passwords that were refused
 

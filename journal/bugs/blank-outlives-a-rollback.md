@@ -4,6 +4,8 @@
 
 **What it takes.** A rollback must undo a committed erasure or lockout. The box that made the blank has flushed that entry, and so halts as a fork. So another box must have fetched the blanked page before it learnt of the erasure, or a host must have mixed two disks. What can be lost is a key that its owner had given up, or that ten wrong guesses had locked.
 
+**A live key is at risk too,** by a later reading, which nobody has staged. On TPMs an app of 0.3.0 parks its copy twice, and [the second keeps the first one's date](a-second-park-ends-the-wait.md), so the account leaves the old fleet at once. The two copies have different ids, so a purge blanks the first. An order within 25 minutes can bring that one back. The majority that accepts the order lacks the second copy, and so should have no blank. The key is lost only if their disks then give way to a box that has fetched one. This release's apps wait for each copy's own date.
+
 **Cause.** A blank is a hole only if no later row has ended the record, and the check of a disk reads one file at a time.
 
 **Open, after an attempt.** In `8284bf73`, "Try counting a page as damaged if it has a blank in force", the check of a segment listed its blanks. A page counted as damaged if neither memory nor a newer segment's filter knew of a later row, so that the box would ask its peers for it. That passed the test below, and failed three that we wrote against it:
