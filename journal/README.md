@@ -224,6 +224,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The audit after the kernel was split off](fourth-audit.md): the same runs, a gateway that stalls, and one check that still fails
 - [The check of the promises, after the fixes](check-of-promises.md): every run, and scenes with the faults behind the known bugs
 - [The promises, checked after 0.3.0](promises-checked-after-0.3.0.md): presence, the marks, short faults and the upgrade, together
+- [Every scene, on 0.4.0](every-scene-on-0.4.0.md): each run, and where the late answers came from
 - [Fewer tools, and a quick test command](fewer-tools.md): one runner, one judge and one preloaded library
 - [The procedures, walked](procedures-walked.md) as they are written, and cut short
 - [What the fixes cost](what-the-fixes-cost.md)
