@@ -225,6 +225,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The check of the promises, after the fixes](check-of-promises.md): every run, and scenes with the faults behind the known bugs
 - [The promises, checked after 0.3.0](promises-checked-after-0.3.0.md): presence, the marks, short faults and the upgrade, together
 - [Every scene, on 0.4.0](every-scene-on-0.4.0.md): each run, and where the late answers came from
+- [The last checks of 0.4.0](the-last-checks-of-0.4.0.md): the frozen audit, the soak and the youngest mechanisms, on 45 boxes
 - [Fewer tools, and a quick test command](fewer-tools.md): one runner, one judge and one preloaded library
 - [The procedures, walked](procedures-walked.md) as they are written, and cut short
 - [What the fixes cost](what-the-fixes-cost.md)

@@ -313,6 +313,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A rebuilding box waited for a neighbour that it no longer asked](wait-for-a-silent-neighbour.md)
 - [Under heavy writes a rebuild stood still with a few MB left](slow-lender-stalls-a-rebuild.md)
 - [Many new boxes swamped their lenders by asking again](borrowers-swamp-a-lender.md) \*
+- [A box asks every neighbour for a page that its whole site lacks](mending-asks-every-neighbour.md) \*
 - [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [Restarts that never overlapped closed the vault](spaced-restarts-close-the-vault.md)

@@ -62,3 +62,5 @@ A ticket gains nothing during a rest, so the wait is no longer cut short in one.
 
 **An attempt that failed.** Six rivals take 14 commits. We let every write follow the last one's settling, where now every other does. That gave 12, and would leave a recovery no moment at which the record is in force, so we took it back.
 Each write needs a commit at home and then one for its fences, before the next phone can be given its record. So six need at least 12, which is over 10 s with syncs of 300 ms. Fewer would need one exchange to serve for several versions, and so a new protocol.
+
+**Leaders that keep pausing have the same effect.** In `short_faults` on 45 boxes, [one change and one recovery](../the-last-checks-of-0.4.0.md#rival-writes-while-leaders-keep-pausing) timed out behind other writes to their accounts.

@@ -15,7 +15,7 @@
 
 ## Seen once or twice
 
-- [The whole soak on a disk](../test-runs.md#the-long-checks-after-the-last-fixes-to-a-box) lost 5% of its owed calls, and the vault closed once.
+- [The whole soak on a disk](../test-runs.md#the-long-checks-after-the-last-fixes-to-a-box) lost 5% of its owed calls, and the vault closed once. It has since [passed on 20 cores](../the-last-checks-of-0.4.0.md#the-soak-does-not-fit-eight-cores).
 - With a journal that was slow to read, a reopening used up eras.
 - With the same blocks spoiled on every box, a reopening took 30 s.
 - Two boxes' ledger digests differed at one index, just after the reopening from 0.1.0.
