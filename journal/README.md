@@ -197,6 +197,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A lean generator](a-lean-generator.md), and the command that finds the limit
 - [The figures that release 0.1.0 gave](figures-of-0.1.0.md), and its targets
 - [The figures that release 0.3.0 gave](figures-of-0.3.0.md), most of them of earlier builds
+- [The figures of 0.4.0 on one machine](figures-of-0.4.0.md), by turns with 0.3.0, and each target as met or missed
 - [Release 0.1.0 under the harder workloads](baseline-of-0.1.0.md): the baseline
 - [The soak](soak.md), and what it found
 - [Memory that stayed after a fault](memory-after-faults.md)
