@@ -14,7 +14,7 @@ The first needs 45 boxes, and more than the 13 gateways and 21 load machines tha
 
 ## The table
 
-It is one run of `two-sites-and-back.toml` on `737e699a`: **45 boxes of two cores, 600 million accounts, the world map and peak,** which came to 32,000 calls and 1,000 hostile guesses a second. No recovery failed, and the checker found no violation. The dead sites are Oregon and Frankfurt.
+It is one run of `two-sites-and-back.toml` on `737e699a`: **45 boxes of two cores, 600 million accounts, the world map and peak,** which came to 32,000 calls and 1,000 hostile guesses a second. No recovery failed, and the checker found no violation. **Its slowest 1% measure starved hosts too.** [A second run](#the-table-again-on-the-final-code) was slower. The dead sites are Oregon and Frankfurt.
 
 | | calm | | two sites dead | |
 |---|---|---|---|---|
@@ -97,7 +97,132 @@ The target of 10 s is missed by all 27 starts: the quickest voted after 12.6.
 | from loading until a log's snapshot | 2 to 5 | 12 for Frankfurt's boxes in log 0, and 7 for Singapore's in log 2 |
 | from the snapshot until the seat | 1 to 3 | 3.9 for Singapore's boxes in São Paulo's log, and 11.8 for the last of them |
 
-Leaders added each learner within a second of its loading. So the time goes into five catch-ups side by side, and a box votes when the slowest ends. Two things compete with them. We tried neither, since a box's code was closed to changes by then.
+Leaders added each learner within a second of its loading. So the time goes into five catch-ups side by side, and a box votes when the slowest ends. **We had two suspects, and both were wrong guesses:**
 
-- **The check of the disk runs flat out until the box serves.** Between loading and voting, boxes read 70 to 570 MB a second, and the store's threads took about one of the two cores.
-- **Three followers catch up at a time, with 24 appends of 64 KiB in flight.** Over 325 ms that is 4.8 MB a second, and a whole site returns at once. That is arithmetic, and fits the worst case, but we did not show that it is the cause.
+- *The check of the disk runs flat out until the box serves.* Between loading and voting, boxes read 70 to 570 MB a second, and the store's threads took about one of the two cores.
+- *Three followers catch up at a time, with 24 appends of 64 KiB in flight.* Over 325 ms that is 4.8 MB a second.
+
+The commit "Let a traced box rest its check or skip the laggards' turns, for measuring only" has a switch for each, and is reverted. Singapore's nine boxes were killed five times in [the second run](#the-table-again-on-the-final-code), 30 s apart.
+
+| | votes, median s | the last | MB read a second | the box's cores |
+|---|---|---|---|---|
+| as it is | 18.4 | 21.1 | 439 | 1.3 |
+| the check rests | 20.3 | 22.7 | 50 | 0.5 |
+| no turns | 16.2 | 22.0 | 457 | 1.2 |
+| both | 18.7, of the seven that voted | over 28 | 66 | 0.8 |
+| as it is | 18.0 | 24.2 | 450 | 1.3 |
+
+With its check at rest a box had half a core's work, and voted no sooner. So it waits for others: 3 to 8 s for each snapshot, and 2 to 6 more for each seat, most of all in the farthest log. We did not find for what. Tracing the fetch of blocks is the next step.
+
+## The table again, on the final code
+
+`c2475a5c` differs only in the rule for announced moves. We ran it on the same machines half an hour later, when hosts withheld 39 cores from the boxes in calm, against 24. There was no violation. **It was slower, and is the worse of the two runs.**
+
+| | calm: typical | slowest 1% | two sites dead: typical | slowest 1% |
+|---|---|---|---|---|
+| it took, ms | 266 | 860 | 445 | 1,972 |
+| the limit | 141 | 132 | 275 | 342 |
+| phone to gateway and back, both calls | 19 | 387 | 51 | 1,305 |
+| gateways, and their links | 18 | 142 | 41 | 31 |
+| the box's queue and work | 12 | 32 | 30 | 14 |
+| the beat | 13 | 13 | 12 | 11 |
+| trips between sites | 145 | 208 | 267 | 561 |
+| syncs | 11 | 9.2 | 5.3 | 5.5 |
+| relays, the way to the leader, and applying | 46 | 57 | 35 | 22 |
+| a machine on the way was starved, % | 84 | 98 | 76 | 100 |
+
+The boxes took 41.5 cores, against 40.6, and the parts that grew are those between machines. Lag was 38 and 109 ms, so this run measures the hosts more than the code. Three recoveries were refused while the two sites were dead. The 18 returning boxes voted after 17.6, 25.2 and 32.5 s.
+
+The median box never passed 1.6 GB, and all but one stayed under 1.9. **One box reached 3.9 GB,** three minutes after it had returned, and then fell back to 1.9. It had been the last to load and to vote. Its ledgers had grown by only 0.2 GB, and we did not trace the rest.
+
+## Where 45 boxes break
+
+These are steps of 10 s in peak's mix, with 5 million accounts, 31 gateways and 63 load machines.
+
+| offered a second | served | median, ms | p99 | recoveries failed | the busiest box's cores | lag, ms |
+|---|---|---|---|---|---|---|
+| calm: 62,000 | 60,400 | 264 | 830 | none | | 71 |
+| 92,000 | 87,600 | 267 | | 1.2% | | 2,680 |
+| 121,000 | 116,700 | 243 | | 3.0% | 1.4 | 1,650 |
+| 151,000 | **130,100** | 380 | | 3.5% | 1.6 | 1,520 |
+| 176,000 | 92,300 | 5,580 | | 32% | 1.8 | 2,000 |
+| two sites dead: 47,000 | 45,400 | 468 | 1,130 | 2 | | 47 |
+| 62,000 | 60,100 | 540 | 1,500 | 5 | | 98 |
+| 77,000 | 74,700 | 599 | 2,080 | 27 | | 163 |
+| 92,000 | **88,000** | 667 | 2,900 | 0.09% | 1.9 | 179 |
+| 119,000 | 68,600 | 3,980 | | 19% | 1.8 | 668 |
+
+**In calm the load machines gave way first,** so 130,000 is a floor. From 92,000 on, some of Virginia's had no idle time, and dropped about as many calls as failed. No other site had 1% of failures until the last step. Boxes began to refuse opens at 151,000, mostly in Virginia. The busiest vault's thread took 0.7 cores.
+
+**With two sites dead, Virginia gives way,** at about three times peak. It serves four fifths of all people. Its boxes took 1.4 to 1.9 cores while the other 18 took at most 1.0, and its gateways refused 13,000 calls a second. The generator was late there too.
+
+## The storm: still missed
+
+It has 15 boxes with two sites dead, and half of its tries are wrong. All rows but the first two let the sites die under a lighter load, and then offer the storm for 30 s.
+
+| a box's cores | million accounts | offered a second | served | p99, ms | recoveries failed | lag, ms |
+|---|---|---|---|---|---|---|
+| 2 | 10 | 78,000 | 68,600 | | 15% | 60 |
+| 4 | 10 | 79,000 | 72,800 | | 9.5% | 58 |
+| 2 | 5 | 73,000 | 60,800 | | 8.9% | 34 |
+| 2 | 5 | 55,000 | 52,500 | 4,650 | 0.10% | 28 |
+| 4 | 5 | 73,000 | 68,300 | 5,560 | 0.16% | 32 |
+| 4, with four times the bound on late attempts | 5 | 73,000 | 68,600 | 4,270 | 0.04% | 58 |
+| 2, final code | 180 | 73,000 | 42,000 | | 36% | 35 |
+| 4, final code | 180 | 69,000 | 51,800 | | 15% | 45 |
+
+In the first two, 35 to 37% failed while the sites returned, and 19 to 24% in the 20 s after. They had 38 gateways and 56 load machines, the next four 35 and 76 to 89, and the last two 28 and 64. The last two also dropped 96,000 and 17,000 calls.
+
+- **The boxes' CPU gives way.** Pinned, they took 1.6 to 1.95 cores. Given four they took about 2.2, since the tunnel, Linux and the host left the machine only 0.5 to 0.9 idle. So *four cores* here are about three. Gateways took 11 cores in all.
+- **A wrong guess:** that `FLEET_BACKLOG_ATTEMPTS` held back boxes that had cores to spare. We changed that one constant in the built program, and it served the same.
+- **A guess that we could not confirm:** that small ledgers make the storm look worse. On 5 million accounts the store's threads jump from 1 core to 4 or 5, on all boxes at once, 12 and 28 s into the storm, and refusals jump with them. That fits the splitting of partitions. With 180 million accounts those bursts went, but the runs were worse. In the first, two of the nine boxes lost 1.5 and 2.5 cores to their hosts, and a commit needs eight.
+- **The last run collapsed, and we do not know why.** From 26 s into the storm, eight of its nine boxes took no calls for parts of each second, and service fell to 4,000 a second. Every log had a leader, no host was starving them, and they logged nothing. The store's threads had just gone from 2.6 cores to 4.4. The load ended 4 s later, and the audit was answered.
+
+Before their storms, those last two fleets served **peak with two sites dead.** On two cores no recovery failed, the p99 was 918 ms as the sites died and 820 after, and Virginia's boxes took 1.6 to 1.7 cores. On four, one failed, with 1,700 and 806 ms.
+
+## Calm after an outage: still missed
+
+The boxes of three sites in five stop for 4 s. There are five boxes of one core.
+
+| calls a second | calm after, s | `backlog_s` | recoveries failed after it | lag, ms |
+|---|---|---|---|---|
+| 10,000 | 9 | 3.1 | 0.02% | 16 |
+| 15,000 | 21 | 7.7 | 11% | 29 |
+| 20,000, on the best machines | 20 | 8.7 | 9.5% | 22 |
+| 20,000 | over 25 | 5.7 | 27% | 50 |
+
+In the third run, nothing was served for 1 s more, while three logs elected leaders. **From then until calm, the boxes took 4.5 to 4.9 of their five cores,** so they do not wait. They waste: for 3 s they refused 44,000 to 117,000 finishes a second, which gateways sent on to far boxes. They released 14% more keys than phones got, against 1% at peak. Service then dipped to 13,000 a second, as two logs were handed home.
+
+## By turns
+
+Each build ran three times on the same machines, with its own generator, in a rotating order. This is peak on 45 boxes with 2 million accounts. No recovery failed, and lag was 5 to 26 ms.
+
+| | `737e699a` | `dc6ddb20` | 0.3.0 |
+|---|---|---|---|
+| calm: median, ms | 200, 207, 195 | 186, 190, 193 | 201, 212, 197 |
+| p99 | 478, 408, 482 | 408, 282, 403 | 376, 462, 399 |
+| boxes' cores | 24.9, 24.6, 23.8 | 24.5, 24.1, 24.3 | 26.6, 28.5, 25.3 |
+| gateways' cores | 4.0, 3.9, 4.0 | 4.5, 4.4, 4.5 | 4.4, 4.7, 4.4 |
+| cores withheld from gateways | 13, 15, 13 | 10, 9, 12 | 7, 16, 11 |
+| a right try's commit, mean ms | 165, 168, 159 | 160, 163, 162 | 172, 176, 171 |
+| two sites dead: median, ms | 402, 423, 400 | 403, 382, 390 | 386, 398, 409 |
+| p99 | 857, 967, 971 | 831, 752, 964 | 831, 878, 1,090 |
+| boxes' cores | 15.6, 15.4, 15.6 | 16.4, 15.8, 15.0 | 18.3, 18.3, 18.7 |
+
+- **Today's code was slower than `dc6ddb20` in all three rounds,** by 2 to 17 ms at the median. Gateways lost more to their hosts in each of its runs, and in the round where that was nearly equal the gap was 2 ms. So the cost is probably a few ms, of which the gateway's new pauses are 2 by design. They save a tenth of its CPU.
+- **Naps save these boxes nothing at peak.** The vaults' threads woke a fifth less often, and took 9.4 to 9.8 cores either way.
+- **Against 0.3.0** the wait is the same, and boxes take 9% less CPU in calm and 16% less with two sites dead. An earlier pair, on more crowded machines, had 212 ms and 22.7 cores against 0.3.0's 198 and 25.9.
+
+FULL
+
+## What stands in the way of twice the limit
+
+| | times the limit | what stands in the way, and the measurement |
+|---|---|---|
+| the typical recovery | 1.4; 1.6 to 1.9 on starved hosts | Nothing. |
+| the slowest 1%, in calm | 2.7 | These hosts: 91% of them crossed a starved machine. It needs machines of one's own to say what is left. A quarter took a far lane or a second commit, which would remain. |
+| the slowest 1%, with two sites dead | 3.3 | A new phone's search for a live gateway: 569 of the 898 ms over the limit lie between phone and gateway. Some of that is the late generator's. |
+| a box's CPU | 8 | Every box logs, applies and compacts every try. Of 40.6 cores, calls took 11.5, the vaults' threads 11.9, the stores 11.5 and the journals 4.8. Only calls are spread over boxes, and they are at 2.2 times the cryptography. |
+| a returning box's vote | 14 | Loading takes 4 to 7 s on an unstarved box. The rest is waiting for snapshots and seats, and neither CPU nor the laggards' turns. |
+
+The checker judged one account in four or eight in each of RUNS runs, with 61 to 305 ms of slack for clocks, and found no violation. They took HOURS core-hours. Not run: other maps, a phone's link, a processor without IFMA, slow syncs, and the time until a box of this size is whole.
