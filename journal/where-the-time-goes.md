@@ -171,7 +171,7 @@ It has 15 boxes with two sites dead, and half of its tries are wrong. All rows b
 | 2, final code | 180 | 73,000 | 42,000 | | 36% | 35 |
 | 4, final code | 180 | 69,000 | 51,800 | | 15% | 45 |
 
-In the first two, 35 to 37% failed while the sites returned, and 19 to 24% in the 20 s after. They had 38 gateways and 56 load machines, the next four 35 and 76 to 89, and the last two 28 and 64. The last two also dropped 96,000 and 17,000 calls.
+In the first two, 35 to 37% failed while the sites returned, and 19 to 24% in the 20 s after. They had 38 gateways and 56 load machines, the next four 35 and 76, and the last two 28 and 64. The last two also dropped 96,000 and 17,000 calls.
 
 - **The boxes' CPU gives way.** Pinned, they took 1.6 to 1.95 cores. Given four they took about 2.2, since the tunnel, Linux and the host left the machine only 0.5 to 0.9 idle. So *four cores* here are about three. Gateways took 11 cores in all.
 - **A wrong guess:** that `FLEET_BACKLOG_ATTEMPTS` held back boxes that had cores to spare. We changed that one constant in the built program, and it served the same.
@@ -209,11 +209,20 @@ Each build ran three times on the same machines, with its own generator, in a ro
 | p99 | 857, 967, 971 | 831, 752, 964 | 831, 878, 1,090 |
 | boxes' cores | 15.6, 15.4, 15.6 | 16.4, 15.8, 15.0 | 18.3, 18.3, 18.7 |
 
-- **Today's code was slower than `dc6ddb20` in all three rounds,** by 2 to 17 ms at the median. Gateways lost more to their hosts in each of its runs, and in the round where that was nearly equal the gap was 2 ms. So the cost is probably a few ms, of which the gateway's new pauses are 2 by design. They save a tenth of its CPU.
+- **Today's code was slower than `dc6ddb20` in all three rounds,** by 2 to 17 ms at the median. The commit took about the same, so the loss is between phone and box. The gateway's new pauses cost 2 ms by design, and it took a tenth less CPU.
 - **Naps save these boxes nothing at peak.** The vaults' threads woke a fifth less often, and took 9.4 to 9.8 cores either way.
 - **Against 0.3.0** the wait is the same, and boxes take 9% less CPU in calm and 16% less with two sites dead. An earlier pair, on more crowded machines, had 212 ms and 22.7 cores against 0.3.0's 198 and 25.9.
 
-FULL
+**Full boxes are slower too.** Fifteen boxes of one core, with two sites dead, were offered 40,000 calls a second of the storm's mix. Lag was 10 to 26 ms.
+
+| | `c2475a5c` | `dc6ddb20` |
+|---|---|---|
+| served a second | 27,900, 26,700, 27,600 | 28,900, 27,900, 29,700 |
+| boxes' µs a try | 308, 316, 312 | 306, 299, 287 |
+| cores withheld from boxes | 6.4, 6.2, 5.2 | 2.0, 6.1, 3.8 |
+| from gateways | 26, 23, 22 | 19, 15, 18 |
+
+That is 3 to 7% less in each round, and 4% in the one where boxes lost the same to their hosts. Gateways lost more under today's code in all six rounds of both tables, which is hardly chance: a thread that sleeps more often may wait more for its host. We did not find which of the 39 commits costs it.
 
 ## What stands in the way of twice the limit
 
@@ -225,4 +234,4 @@ FULL
 | a box's CPU | 8 | Every box logs, applies and compacts every try. Of 40.6 cores, calls took 11.5, the vaults' threads 11.9, the stores 11.5 and the journals 4.8. Only calls are spread over boxes, and they are at 2.2 times the cryptography. |
 | a returning box's vote | 14 | Loading takes 4 to 7 s on an unstarved box. The rest is waiting for snapshots and seats, and neither CPU nor the laggards' turns. |
 
-The checker judged one account in four or eight in each of RUNS runs, with 61 to 305 ms of slack for clocks, and found no violation. They took HOURS core-hours. Not run: other maps, a phone's link, a processor without IFMA, slow syncs, and the time until a box of this size is whole.
+The checker judged one account in four or eight in each of 34 runs, with 61 to 331 ms of slack for clocks, and found no violation. They took 720 core-hours. Not run: other maps, a phone's link, a processor without IFMA, slow syncs, and the time until a box of this size is whole.

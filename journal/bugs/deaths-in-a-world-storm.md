@@ -6,6 +6,8 @@
 
 On slower, crowded machines [the storm did not recover from the deaths at all](../the-target-a-fourth-time.md#1-the-storm-missed), and 31 and 39% failed. There the nine boxes' limit was 47,000. At peak on 45 boxes the same deaths cost 1 and 9 recoveries, in two runs.
 
+[With a generator that was 35 ms late,](../where-the-time-goes.md#the-storm-still-missed) and sites that died before the storm began, 9% failed on 5 million accounts and 36% on 180 million. So the deaths are not needed: nine boxes of two cores lack the CPU. In one run on four cores, eight of the nine stopped taking calls for parts of each second, and we did not find why.
+
 **Cause.** Not traced. The orphaned logs had leaders after 1.1 s, but for two seconds a third of the calls were served, and the nine boxes that were left had almost no CPU to catch up with.
 The sites die 2 s into the load, when this map is slow even with no fault. A run in which they die later would part the two.
 
