@@ -1,14 +1,16 @@
 # Every scene, on 0.4.0
 
-[The last check](promises-checked-after-0.3.0.md) failed every run, on crowded cores, and left most older scenes out. This one ran every scene and probe of [`verification/faults`](../verification/faults/README.md) on release builds. It was an independent review, which wrote none of the code.
+[The last check](promises-checked-after-0.3.0.md) failed every run, on crowded cores, and left most older scenes out. This one ran every scene and probe of [`verification/faults`](../verification/faults/README.md) on release builds. It was an independent review, which wrote none of the code. [The frozen audit and the soak](the-last-checks-of-0.4.0.md) ran beside it.
 
-**No run showed a lost key, a lost or extra guess, or a wrong answer.** Some runs failed on service, or on the tool's own faults. [Each is traced below.](#what-failed)
+**No run showed a lost key, a lost or extra guess, or a wrong answer.** On the final code every scene passed, though the stories' flood needed a run of its own, and three probes failed on crowded cores. Earlier runs failed on service, or on the tool's own faults. [Each is traced below.](#what-failed)
 
 ## The runs
 
 Each made about 200 calls a second, with 80 ms between sites. Disks were in memory. Each fleet had cores of its own in a virtual machine, whose host at times took most of them away: that is *steal*. The tool then stalls, and the judge owes no service. So every record with stalls was judged again without them.
 
 *Before* is "Leave alerts on the machine's own room out of the test of a calm fleet". *Final* is "Say what the review of the lapse inferred". Of the product, only the rule for an announced move differs between them.
+
+"`a` to `b`" is a stretch of the tool's first table.
 
 | run | scenes | programs | boxes | cores | seed | calls | owed | faults | stalls | result |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -36,11 +38,16 @@ Each made about 200 calls a second, with 80 ms between sites. Disks were in memo
 | 15 | `--stories 4` | *final* | 15 | 8 | 210 | 156,522 | 101,202 | 64 | 40 | **failed:** effort 3 |
 | 16 | `--chip tpm` | *final* | 5 | 4 | 209 | 20,096 | 8,486 | 24 | 0 | passed |
 | 17 | `--upgrade-to` | 0.3.0 to *final* | 15 | 6 | 208 | 144,964 | 97,164 | 364 | 0 | passed |
+| 18 | `partial_cuts` to `amendments` | *final* | 15 | 4 | 201 | 74,068 | 61,279 | 37 | 0 | passed |
 | 19 | `new_chip` to `world_map` | *final* | 15 | 4 | 202 | 47,768 | 30,565 | 27 | 2 | passed |
+| 20a | `resizing` to `ragged_pages` | *final* | 15 | 4 | 203 | 79,600 | 53,662 | 68 | 9 | passed |
+| 20b | `lost_pages` | *final* | 15 | 4 | 212 | 48,292 | 24,422 | 13 | 0 | passed |
 | 21 | `early_answers` to `rotation` | *final* | 15 | 4 | 204 | 105,235 | 80,252 | 62 | 0 | passed |
 | 22 | `spoiled_marks` to `retyped`, `unread_restarts` | *final* | 15 | 6 | 205 | 114,029 | 74,176 | 275 | 0 | passed |
+| 23 | `unread_rot` to `unread_resizing` | *final* | 15 | 6 | 206 | 116,898 | 79,971 | 50 | 3 | passed |
+| 24 | `--stories 4`: `flooded_owners` | *final* | 15 | 16 | 211 | 33,865 | 26,621 | 3 | 1 | passed |
 
-All 58 probes held on *before*.
+All 58 probes held on *before*. On *final* 55 did, and [three failed](#three-probes-on-crowded-cores).
 
 ## What failed
 
@@ -70,18 +77,23 @@ Run 13 had both releases side by side, on four cores each, with the scene 16 tim
 | `reset_password` | 416, 416 | 4.0, 4.1 | 5.7, 5.9 | 0, 0 |
 | `recover` | 2,934 each | 1.8, 1.8 | 3.3, 3.3 | 0, 0 |
 
-Four failures against eight could be chance. But this release's p90 for those two writes was 0.4 to 1 s longer in the other quiet pair too, so **it is probably a little slower there.** We did not find why. The other two pairs had 25 to 46% steal on one side or both, and compare nothing.
+Four failures against eight could be chance. But this release's p90 for those two writes was 0.4 to 1 s longer in the other quiet pair too, so **it is probably a little slower there.** We did not find why. The other two pairs, 9a with 9b and 9e with 9f, had 25 to 46% steal on one side or both, and compare nothing. In 9b and 9f stalls excused the failures of 0.3.0, and in 9e one of this release's.
 
 ### The stories
 
 - **Seven answers "with no majority"** in run 10 were the scene's fault. It declared that time on a timer of its own. The tool stalled, so the time ended 1.4 s after the cut, and all seven answers came after the cut had ended. "End a scene's time with no majority before its fault ends" awaits it inside the fault. The time is 0.2 s longer, and excuses no more calls. A second reviewer read the change.
 - **662 calls in the flood** of that run were late or failed. It had five cores, which were full, under 20 to 85% steal. The tool stalled 131 times, for seconds on end, and its flood fell behind, so the scene measured nothing. On eight cores none of 2,170 failed, in two runs, and the slowest took 3.2 s.
 - **Two resets timed out** in run 12, in `sent_twice`. Their account was being reset every 0.7 s, and they began under 60 to 95% steal. The known limit of rival writes and the machine both fit, and the record cannot part them. The final run had none.
-- **The flood was too weak** for 3 of 15 owners in run 15. Eight cores were full, and the attackers made about 12 calls a second on each account, where they aim for 80.
+- **The flood was too weak** for 3 of 15 owners in run 15. Eight cores were full, and the attackers made about 12 calls a second on each account, where they aim for 80. Run 24 had that scene alone on 16 cores. The flood was then three times as strong, and the slowest of the 2,170 calls took 0.6 s.
+
+### Three probes, on crowded cores
+
+The probe `hedge` allows a wrong guess 1.05 charges to the fleet's allowance, before refunds. On *final* its first three phases had 1.305, 1.335 and 1.085. For lack of time we had put it on the six cores of run 23, which were then full. Its generator was 4.8, 4.7 and 1.1 s late in those phases, so they measure nothing. The other three, which came after run 23's load, had a lag of 31 ms at most, and 1.009 or less.
+**We did not repeat it,** so those three phases have passed only on *before*, with 1.016 at most. They do show that a starved fleet judges more tries in two lanes. No account was charged twice.
 
 ### What stalls excused
 
-Without its stalls, run 2 had 281 unserved calls in `world_map`, all around 17 s in which steal was 50 to 80%. Run 11 repeated that scene with no stall, and failed none. Its other excused call, six in run 4 and one in run 6 were late answers under such steal or in a stall. So were most of those in runs 12 and 15, which we did not trace one by one.
+Without its stalls, run 2 had 281 unserved calls in `world_map`, all around 17 s in which steal was 50 to 80%. Run 11 repeated that scene with no stall, and failed none. Its other excused call, six in run 4 and one in run 6 were late answers under such steal or in a stall. So were most of those in runs 12 and 15, which we did not trace one by one. In run 14 stalls excused 17 calls of the closing audit. In run 20a they excused three late answers, as the tool itself stood still for 6.7 s. The other final runs pass without their stalls.
 
 ### A fault that no check judged
 
@@ -105,4 +117,4 @@ Only the reading of the journal's frames has changed in `migrate/`.
 ## Not checked
 
 Real disks, 45 boxes, peak load, AVX2, hostile hosts, moves between fleets, `Backup`, any client but Rust's, and timing before the commit. TPMs were in software, on five boxes.
-No scene decrypts a disk, so the erasure in ten minutes rests on the reading and on the project's own tests. `flooded_owners` has never reached its full rate here. Most scenes ran twice, with two seeds.
+No scene decrypts a disk, so the erasure in ten minutes rests on the reading and on the project's own tests. Even in run 24 the flood had only about 32 calls a second on each account. Each scene ran on both builds, with another seed.
