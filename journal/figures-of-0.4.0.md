@@ -218,7 +218,7 @@ Five boxes took 1,060 calls a second from real phones, with a delay on their lin
 | Chromium with one worker | 125, 150 | 126, 141 | 330, 382 | 321, 360 |
 | with four | 128, 147 | 129, 145 | 211, 264 | 225, 242 |
 
-**One run of 0.4.0 failed in its set-up,** since an enrollment was not accepted. The output was cut off. The likely cause is that the benchmark's random passwords can contain `--`, which this release refuses as a new password. By arithmetic that hits one such run in eight.
+**One run of 0.4.0 failed in its set-up,** since an enrollment was not accepted. The output was cut off. The likely cause is that the benchmark's random passwords can contain `--`, which this release refuses as a new password. By arithmetic that hits one such run in eight. They no longer can.
 
 ## Runs that measured nothing
 
