@@ -6,7 +6,7 @@
 
 ## The runs
 
-Each made about 200 calls a second, with 80 ms between sites. Disks were in memory. Each fleet had cores of its own in a virtual machine, whose host at times took most of them away: that is *steal*. The tool then stalls, and the judge owes no service. So every record with stalls was judged again without them.
+Each made about 200 calls a second, with 80 ms between sites. Disks were in memory. Each fleet had cores of its own, but for run 23 and the last probes. The machine was a virtual one, whose host at times took most of them away: that is *steal*. The tool then stalls, and the judge owes no service. So records with stalls were judged again without them, but for run 10 and those of `slow`, whose failed calls we counted directly.
 
 *Before* is "Leave alerts on the machine's own room out of the test of a calm fleet". *Final* is "Say what the review of the lapse inferred". Of the product, only the rule for an announced move differs between them.
 
@@ -89,7 +89,7 @@ Four failures against eight could be chance. But this release's p90 for those tw
 ### Three probes, on crowded cores
 
 The probe `hedge` allows a wrong guess 1.05 charges to the fleet's allowance, before refunds. On *final* its first three phases had 1.305, 1.335 and 1.085. For lack of time we had put it on the six cores of run 23, which were then full. Its generator was 4.8, 4.7 and 1.1 s late in those phases, so they measure nothing. The other three, which came after run 23's load, had a lag of 31 ms at most, and 1.009 or less.
-**We did not repeat it,** so those three phases have passed only on *before*, with 1.016 at most. They do show that a starved fleet judges more tries in two lanes. No account was charged twice.
+**We did not repeat it,** so those three phases have passed only on *before*, with 1.016 at most. We take the extra charges for retries that a second lane judged. The check of that run's history found no violation.
 
 ### What stalls excused
 
@@ -106,7 +106,7 @@ The changes since 0.3.0, against [the promises](../docs/promises.md), [the proof
 | what is promised | read | finding |
 |---|---|---|
 | A typo is charged once, and buys no eleventh guess. | The rule, tags in holds, pardons, copies, refunds and tombstones, a head's bytes, and the phone's anchor | None. An id and a tag each commit to one password, and a hold's tally never changes before the lock. |
-| A box behaves by the format in force. | Each use of format 7 in the ledger and the calls, while logs switch at different times | None. The manual said that format 5 leaves epoch 0 only on an order, which this release no longer does. That is mended. |
+| A box behaves by the format in force. | Each use of format 7 in the ledger and the calls, while logs switch at different times | None. The manual said that format 5 leaves epoch 0 only on an order, but this release leaves it by itself. The manual is mended. |
 | No order undoes a move on TPMs. | Parking, dating, the floors, vouchers, and the final build's withdrawal | [A purge can blank the copy that an order brings back,](bugs/blank-outlives-a-rollback.md) with an app of 0.3.0. It widens a known issue, and was not staged. |
 | The vectors give no wrong point, and the identity raises no alarm. | The audit, the encoding, the fallback, and the library's path | None. The field's arithmetic and the trace were not read. |
 | An erased record leaves in ten minutes. | Purges of kept and loose blocks, rescues, and what a start lists | Nothing beyond the known issues. |
@@ -117,4 +117,4 @@ Only the reading of the journal's frames has changed in `migrate/`.
 ## Not checked
 
 Real disks, 45 boxes, peak load, AVX2, hostile hosts, moves between fleets, `Backup`, any client but Rust's, and timing before the commit. TPMs were in software, on five boxes.
-No scene decrypts a disk, so the erasure in ten minutes rests on the reading and on the project's own tests. Even in run 24 the flood had only about 32 calls a second on each account. Each scene ran on both builds, with another seed.
+No scene decrypts a disk, so the erasure in ten minutes rests on the reading and on the project's own tests. Even in run 24 the flood had only about 32 calls a second on each account. Each scene of the tool's own ran on both builds, with another seed. `slow` on five boxes did not run on *final*.
