@@ -177,6 +177,8 @@ In the first two, 35 to 37% failed while the sites returned, and 19 to 24% in th
 - **A wrong guess:** that `FLEET_BACKLOG_ATTEMPTS` held back boxes that had cores to spare. We changed that one constant in the built program, and it served the same.
 - **A guess that we could not confirm:** that small ledgers make the storm look worse. On 5 million accounts the store's threads jump from 1 core to 4 or 5, on all boxes at once, 12 and 28 s into the storm, and refusals jump with them. That fits the splitting of partitions. With 180 million accounts those bursts went, but the runs were worse. In the first, two of the nine boxes lost 1.5 and 2.5 cores to their hosts, and a commit needs eight.
 - **The last run collapsed, and we do not know why.** From 26 s into the storm, eight of its nine boxes took no calls for parts of each second, and service fell to 4,000 a second. Every log had a leader, no host was starving them, and they logged nothing. The store's threads had just gone from 2.6 cores to 4.4. The load ended 4 s later, and the audit was answered.
+  Its counters narrow that a little. In one second a box ended 6,000 to 14,000 calls with `no_majority`, mostly at a mean age of 0.5 to 1.4 s, and in another none. Only `Requests::dismiss` ends waiting calls so, and it ends them all. Every sample of `ready` was 1. So a box seems to stop serving for a moment, and throws away all that it had in flight.
+  The obvious suspect is `backlog_bytes`, but changed rows stayed level at 350 MiB for five logs. We could not tell which state it entered, since a box neither logs nor counts such a moment.
 
 Before their storms, those last two fleets served **peak with two sites dead.** On two cores no recovery failed, the p99 was 918 ms as the sites died and 820 after, and Virginia's boxes took 1.6 to 1.7 cores. On four, one failed, with 1,700 and 806 ms.
 
