@@ -304,3 +304,85 @@ These changed the course of every seed again. No seed was changed.
 |---|---|---|
 | `the_logs_of_two_dead_sites_soon_go_on` | [The kernel:](bugs/stale-refusals-spoil-a-pre-vote.md) refusals of one pre-vote counted against the next | A box forgets them |
 | amendments, seed 349 | [The check](bugs/first-order-needs-its-founder.md) demanded one signing of a first opening, though the stand-in in seat 0 had restarted | It allows a second in that case alone |
+
+## The last checks of the simulator, the parsers and the clock
+
+They began at `737e699a`. The final code, `c2475a5c`, differs only in the rule for announced moves, which no seed reaches. The machine was an Intel Xeon (family 6, model 207), at a load of 50 to 260, and these runs had about four of its cores.
+
+### Planted bugs
+
+**All 114 were caught:** 76 by one of seeds 0 to 9, and 104 within 50. Each seed passed with no bug planted.
+
+The runner took one to four minutes to build each bug there, so only 12 went through it. For 109, a scratch copy held every patched function beside the sound one, behind a switch, and was built once. Seeds were run in order, and judged by the runner's patterns. Seven bugs went both ways, and fell to the same seed in each.
+On the final code every patch applies at one place, and those 109 fell to the same seeds again. So did the other five, through the runner.
+
+Three would have failed the runner.
+
+| patch | what was wrong | fix | seed |
+|---|---|---|---|
+| `wrong-proof-does-not-open` | It applied, but did not build, since a pair had become a struct. | The same bug, on today's type. | 0 |
+| `order-skips-eras` | It survived 249 seeds. In two, the simulator's own check overflowed on the last era, and a panic does not count. | The sum saturates, and both seeds name promise 5. | 57 |
+| `format-5-left-early` | A third of the seeds fail a check that was written for it. That names no numbered promise, so the runner cannot have counted it before. | The runner now counts that check, as it does the one on budgets. | 2 |
+
+`forget-unsettled` and `resizing-target-counts-at-once` were still in place, but could have drifted, and now replace lines that occur once.
+
+The slowest were `reset-names-no-version` (seed 266), `key-reads-only-home` (218), `copy-replaces-any-hold` (152) and `tpm-start-keeps-old-marks` (114). Seed 91 was the first to catch each of `damage-is-an-absence`, `failed-read-is-an-absence` and `gap-is-an-absence`, so one change to the seeds could hide all three.
+
+### Fuzzing
+
+No target found anything, at `737e699a`. `link` had a million inputs, `call` and `curves` 100,000, and the other eleven 200,000 each. The corpus was not replaced. They were not run again on the final code, whose rows have another encoding of an announced move.
+
+The runner asked for a nightly compiler, which it does not need without a sanitizer.
+
+### Timing
+
+Both tests ran at `737e699a`, on two cores of their own, and for the first time on an Intel processor. Those were not quiet: the hypervisor took 19% of their time during the curves' test, and 8% during the tries'.
+
+**A million tries, each with an anchor, showed no difference** between right and wrong passwords. That took 70 minutes of CPU.
+
+| stage | median, µs | t, right against wrong | the control's t | smallest planted branch that was noticed |
+|---|---|---|---|---|
+| the call | 138 | 1.4 | 1.5 | 235 ns; 110 gave t = 4.4 |
+| the request | 15 | −1.2 | 1.8 | 20 ns |
+| frames, on six boxes | 826 | 2.1 | −1.4 | **none;** 480 ns gave t = 3.9 |
+| six journals | 48 | 1.8 | 2.2 | 40 ns |
+
+So a leak of half a microsecond in the frames would have been missed. `zero`, `memo` and `sustained` were not run.
+
+**`constant_time` passed with IFMA and with AVX2,** at 300,000 samples for each of its 12 tests. Right against wrong gave |t| ≤ 2.0, and real secrets |t| ≤ 2.1. The planted product gave 29.5 with IFMA, and 7.2 with AVX2.
+The largest other figure was −3.8, with IFMA: `Y` from secrets of zeros was 13 ± 3.5 ns faster. That is under the threshold of 4.5, but it is the test that [failed before](curves-on-avx2.md#the-safeguards), in the same direction. It is still unexplained.
+
+### Advisories
+
+**Neither `cargo deny check advisories` nor `npm audit` could run,** since their databases were out of reach. In their place:
+
+- None of the 404 crates in `Cargo.lock` is yanked, and all but 18 are at their newest compatible version.
+- We looked up 51 crates by hand in a stored copy of RustSec's files, which may be incomplete. The newest that we saw is dated 21 October 2026. They were those for the network, parsing and cryptography, and most of the 18. We read the newest advisory of each that had one from 2026, and took older ones to be mended. All that we read are mended in the locked versions. `deny.toml` explains the two known ones that are not.
+- The npm packages are **unchecked.** `hpke` and `@panva/hpke-noble` are a few patch releases behind. The other direct run-time dependencies of the library and of the example service are at their newest compatible versions.
+
+### The second testers' scripts
+
+Nineteen scripts showed bugs in 0.3.0. On the final programs 16 pass as they are. `successor-rollback-loses-the-key` still shows [its known issue](bugs/successor-is-rolled-back.md), on stand-ins. The other two pass as ports, which nobody else has checked.
+
+- The revocation's calls `hushvault config`, in place of the scripts that have gone.
+- The one for events after a switch had no program of 0.2.0 at hand, so 0.3.0 founds its fleet in format 5. It orders format 6 before the last box is upgraded, or lets the fleet switch by itself. With 0.3.0 as the new release, it still shows the bug.
+
+The six on size and slow disks gave these figures, on fleets of three or five boxes:
+
+| | |
+|---|---|
+| from a kill to the vote, with slow reads; with syncs of 50 ms | 1.2 s; 2.4 s |
+| longest with no key after a long absence | 0.3 s |
+| syncs that the median call waits for | 2.8 |
+| a small soak with syncs of 100 ms | none of 20,116 owed calls failed |
+| three restarts, 15 s apart | all five boxes vote |
+
+Our first run of them recorded a wrong exit status, and was repeated. By what the scripts printed, it had the same results.
+
+### New seeds and the larger models
+
+Only 194 new seeds fitted, from 5,000,000 and from 5,100,000, on the final code. All passed: 90 plain, 40 with hostile hosts, 24 on TPMs, 20 on the world map, 4 resizing, 12 of 15 boxes and 4 of 45. None was under load.
+
+**The larger models were not checked.** Three of the eleven were started, and were stopped with no verdict: two after four minutes of CPU, and `three_lanes_answer_exactly_with_an_early_pardon` after 14.
+
+The simulator has no naps, which are in the host's driver, so no seed covers them.
