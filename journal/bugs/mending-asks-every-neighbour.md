@@ -11,4 +11,5 @@ Meanwhile a box [takes no calls](shared-damage-stops-every-box.md) if over half 
 
 **No fix was tried,** since it was found after the last change to a box. A lender could leave out a file that it knows to have the same bad pages, or a borrower could try another site after one neighbour has failed it.
 
-**Test.** `verification/faults/run --boxes 45 --scenes unread_rot` fails if the damage falls on two segments. CI has no test of it.
+**Test.** `a_box_mends_a_page_in_few_readings_if_its_whole_site_lacks_it`, in `crates/sim/src/records/tests/shared_damage.rs`, is an expected failure. It allows four readings of a segment, and counts six beside two damaged neighbours. With one damaged neighbour it passes.
+`verification/faults/run --boxes 45 --scenes unread_rot` fails if the damage falls on two segments.

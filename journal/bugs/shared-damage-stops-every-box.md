@@ -12,4 +12,6 @@
 
 **Not tried.** A gap could count only if its segments are absent, or by the share of pages that it lacks. A half-fetched segment looks damaged too, so the first would let a box take calls that it cannot serve.
 
-**To see it.** In `unread_rotation`, spoil one page in 4 and not in 16, and ask each box for `/serving`. All 14 said `it has yet to fetch most of a log's segments`, for 14 s. No test in CI shows it.
+**To see it.** In `unread_rotation`, spoil one page in 4 and not in 16, and ask each box for `/serving`. All 14 said `it has yet to fetch most of a log's segments`, for 14 s.
+
+**Test.** `other_logs_are_served_while_every_box_mends_the_same_pages`, in `crates/sim/src/records/tests/shared_damage.rs`, is an expected failure. All five boxes meet the damage, their readings are held back, and each gives that same reason. With one sound box, an account of another log is served.

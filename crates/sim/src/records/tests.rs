@@ -1,6 +1,7 @@
 mod absences;
 mod last_copies;
 mod presence;
+mod shared_damage;
 mod tallies;
 mod uneven_ledgers;
 mod wholeness;
@@ -12,6 +13,7 @@ use hushvault_twin::inside::proposals_of_an_upgrade;
 use rayon::prelude::*;
 
 use super::*;
+use crate::Options;
 use crate::clients::account_id;
 use crate::tests::FIVE;
 
@@ -33,16 +35,20 @@ fn before_fleets_start(
     story: impl Fn(&mut World) -> Checked + Sync,
 ) {
     (0..6).into_par_iter().for_each(|seed| {
-        let mut world = World::with_plan(seed, FIVE, |plan| {
-            plan.tuning = Tuning {
-                chunk_pages: 1,
-                ..Tuning::default()
-            };
-            (plan.block_facts, plan.hostility, plan.resizes) = (block_facts, 0.0, resizes);
-            (plan.faults_before_opening, plan.probe_at) = (false, None);
-        });
+        let mut world = calm_fleet(seed, FIVE, block_facts, resizes);
         assert_eq!(story(&mut world), Ok(()), "seed {seed}");
     });
+}
+
+fn calm_fleet(seed: u64, options: Options, block_facts: u32, resizes: bool) -> World {
+    World::with_plan(seed, options, |plan| {
+        plan.tuning = Tuning {
+            chunk_pages: 1,
+            ..Tuning::default()
+        };
+        (plan.block_facts, plan.hostility, plan.resizes) = (block_facts, 0.0, resizes);
+        (plan.faults_before_opening, plan.probe_at) = (false, None);
+    })
 }
 
 fn says(world: &World, index: usize) -> Status {
