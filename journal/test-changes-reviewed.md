@@ -472,3 +472,5 @@ Each was read by someone who had not changed it.
 | `with_a_fork_of_a_later_era` rolled back until a reopening took fewer ballots than the fork's two | It makes the history that stays first. The fork then gets one more reopening than that took eras, so it is later whatever is wasted. The tests' demands are the same. |
 | `metrics_show_the_distances…` repeated a round in which a leader moved | It plays one round. For each log whose leader stayed, it demands the exact count of distant tries, where it had demanded only the sum. If a leader has moved, it asks only that this log's count is possible, and not that both kinds of try were seen. `calm_leaders_stay_at_home…` always demands both, in the simulator. |
 | `a_locked_record_leaves_the_blocks_…` sent 6,000 enrollments at once, with 10 s each | It sends 50 at a time, and each may take as long as any wait of the tests. A slow machine then has no overload to refuse. |
+
+A second reader checked all three. The second asks less than before if a leader moves, which is why the simulator keeps the full demand.

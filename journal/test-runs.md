@@ -362,7 +362,7 @@ The largest other figure was −3.8, with IFMA: `Y` from secrets of zeros was 13
 
 ### The second testers' scripts
 
-Nineteen scripts showed bugs in 0.3.0. On the final programs 16 pass as they are. `successor-rollback-loses-the-key` still shows [its known issue](bugs/successor-is-rolled-back.md), on stand-ins. The other two pass as ports, which nobody else has checked.
+Nineteen scripts showed bugs in 0.3.0. On the final programs 16 pass as they are. `successor-rollback-loses-the-key` still shows [its known issue](bugs/successor-is-rolled-back.md), on stand-ins. The other two pass as ports. A second reader found that only their set-ups and commands differ, and no demand.
 
 - The revocation's calls `hushvault config`, in place of the scripts that have gone.
 - The one for events after a switch had no program of 0.2.0 at hand, so 0.3.0 founds its fleet in format 5. It orders format 6 before the last box is upgraded, or lets the fleet switch by itself. With 0.3.0 as the new release, it still shows the bug.
