@@ -1,7 +1,7 @@
 # The figures of 0.4.0 on one machine
 
 **Restarts and broken links meet most of their targets, and every target for CPU is missed.** A killed box with 100 million records votes after 2.4 s, against 0.3.0's 54. Five boxes serve 1.4 times as many tries, where the aim was twice.
-**Two figures are worse than 0.3.0's, and we traced neither:** the p99 at half of peak, and a follower's vault thread for a wrong try.
+**Two figures are worse than 0.3.0's:** a follower's vault thread for a wrong try, which we did not trace, and the p99 at half of peak. [A longer run](#half-of-peak-for-45-s) found that both releases stall every 10 or 11 s there, and could not tell their p99s apart.
 
 ## Method
 
@@ -33,7 +33,7 @@ Figures are medians. Pairs are the even map and the world map.
 | calls that fail then | none | none | none | met |
 | the worst second of any fault | half served | 1%; 2% | 58%; 49% | met; **missed** |
 | those faults on 45 boxes | | | | not timed |
-| boxes at three times their limit, and the calm after it | 90%; 5 s | | | not timed |
+| boxes at three times their limit, and the calm after it | 90%; 5 s | 95%; 10 | 101%; 10 | met, but [at only 2.5 times](#boxes-past-their-limit); **missed** |
 | gateways at three times their limit | 90% | | | not timed here; [missed earlier](refusing-in-the-driver.md#deleted) |
 | a full box without IFMA, µs a try | 150 | 270 | 193 | **missed** |
 | with IFMA | 85 | | | no valid run |
@@ -62,9 +62,60 @@ These are `forty-five.toml`'s mix and phases, shortened, on a real disk. The sit
 | `peak`†, 4 s | 0.3.0 | 1,760; 1,580; 1,280 | 8,100; 7,300; 7,880 | 16.0; 15.9; 15.8 | 238; 245; 218 | 125; 116; 118 |
 | | 0.4.0 | 125; 127; 224 | 280; 249; 1,910 | 18.2; 18.1; 16.6 | 65; 64; 89 | 157; 155; 150 |
 
-**`half` had a p99 of 140 to 148 in [the last timing](timing-naps-and-the-gateway.md),** where it began 4 s later and had another seed. All three runs are now over 200. We publish these, and do not know the cause.
+**`half` had a p99 of 140 to 148 in [the last timing](timing-naps-and-the-gateway.md),** where it began 4 s later and had another seed. All three runs are now over 200. [A phase of 5 s is too short](#half-of-peak-for-45-s) to give a p99.
 
 `peak` offered about 32,000 calls a second, with no attackers. 0.4.0 served 29,800, 30,200 and 26,600, with a lag of 54, 41 and 215 ms. None failed, but 4 s is less than a try's deadline, and [a longer run did fail](timing-naps-and-the-gateway.md#all-of-peak-does-not-fit-on-this-machine). 0.3.0 served 13,000, 12,900 and 14,800, with a lag of over 500, and 18, 1 and 34 calls failed.
+
+### Half of peak for 45 s
+
+**Both releases stall for a second or two, every 10 or 11 s, and those seconds set the p99.** The manual now gives this run's figure, which is worse than the short phase's.
+It is one steady phase from the start, on the final code, by turns as above. The script is in "Time half of peak second by second, for measuring only". Each run served over 15,900 calls a second, with no failure or violation. Seconds count from 0.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| median | 115; 114; 117 | 111; 110; 111 |
+| p99 | 220; 239; 280 | 271; 230; 348 |
+| lag | 7; 6; 10 | 8; 4; 20 |
+| the worst second's lag | 37; 58; 71 | 209; 25; 227 |
+| boxes' cores | 16.1; 15.6; 16.2 | 13.2; 12.3; 13.0 |
+| largest box, MiB | 140; 146; 148 | 184; 178; 178 |
+| the median second's p99 | 139; 132; 138 | 130; 125; 130 |
+| the worst p99 of seconds 8 to 9 | 240; 318; 409 | 348; 342; 553 |
+| the worst p99 of seconds 19 to 20 | 289; 274; 264 | 304; 267; 301 |
+| the worst p99 of seconds 29 to 31 | 276; 259; 325 | 504; 251; 203 |
+| the worst p99 of seconds 39 to 41 | 250; 166; 224 | 201; 131; 132 |
+
+**Shown.**
+
+- The stalls come at the same seconds in all six runs. The fourth is slight in 0.4.0, and one run of 0.3.0 had another at second 4.
+- In the first three, the boxes take about 2 to 7 more cores, and make more block files. Another program's slowest sync on that disk mostly takes 20 to 50 ms, against under 10 in most other seconds.
+- The files `overwrites-LOG`, where [a purge](purging.md) stages its writes, first appear at second 8. More appear only around the later stalls. A log rests 10 s between purges.
+- The count of new segment files does not follow the stalls.
+- The generator is late in those seconds too, and its lag is in the waits. The two worst seconds, of 504 and 553 ms, had lags of 209 and 227.
+
+**Guessed.**
+
+- The purges cause the stalls. No run had them turned off.
+- They hurt because 45 boxes start together, and so purge together, on one disk and 32 cores. Separate machines may feel less.
+- The short `half` ran from second 15 to 20, so it ended just as a stall was due. A shift of under a second would put that inside it for one release and outside for the other. We did not keep those runs' seconds, or those of the last timing.
+- The other short phases are as open to chance. So the gain in `calm`'s p99, from 237 to 117, may be partly luck.
+
+**Not settled:** whether 0.4.0's stalls are deeper. Its median p99 is 13% higher, and its first stall was worse in each round. But the ranges overlap, its two worse runs had a late generator, and its usual second is better.
+
+## Boxes past their limit
+
+Three boxes had one core each, and their gateways three. After steps of 2 s up to about the limit came 5 s of overload, and then 13 s of a light load. Nine in ten of those who failed came back.
+The script took its limits from earlier runs, and they were too low. **So the overload was 2.5 times what the boxes served, where the target says three.** The last run's history was being checked on six other cores as each began. No run that ended had a violation, and lag was at most 21 ms.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| served in the last step before it | out of time; 12,808; 12,863 | 17,414; 17,651; 17,442 |
+| offered in the overload | 32,825; 32,576 | 44,025; 44,014; 44,087 |
+| served | 13,047; 11,452 | 17,567; 17,234; 17,897 |
+| calls that failed in it | 29,845; 42,695 | 52,164; 53,289; 49,199 |
+| and after it | 3; 9 | none |
+| s until calm | 9; 11 | 10; 10; 10 |
+| s that the backlog needs at the best rate | 9.5; 11.3 | 9.7; 10.1; 9.1 |
 
 ## Five boxes
 
@@ -224,4 +275,4 @@ Five boxes took 1,060 calls a second from real phones, with a delay on their lin
 
 - **IFMA.** Only a busy machine had it. Three boxes shared one core there, and the gateways and the generator another. At 3,300 tries a second, 0.4.0 took 296, 284 and 296 µs a try, and 591, 763 and 541 with its vectors off. 0.3.0 took 431, 918 and 715. Lag was 65 to 3,730 ms, and only the runs with vectors failed no call.
 - **Loss on a phone's link,** on the same two cores: 0.5% each way at 70 ms, and 2% at 275, twice each. The worst phase's lag was 1.7 to 3.6 s. No call by datagram failed, and 203 by HTTPS did.
-- **A build outran its time limit.** That cost the runs of boxes at three times their limit.
+- **A build outran its time limit.** That cost the first runs of boxes at three times their limit.

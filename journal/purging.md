@@ -32,7 +32,7 @@ At first it also blanked a record that a change of password had replaced, as 0.1
 - Each record in a segment takes one read, two writes of 4 KiB and a sync. A log purges at most every 10 s, and flushes its open block first, which adds at most 0.13 MB/s to a box.
 - A record that is still in the chain also takes two writes of its block, or 0.5 MB. At peak the chain spans 12 minutes. If all 100 lockouts a second were of such new accounts, that would be 52 MB/s, beside 120 of compaction.
 - A start reads the young segments once more, within three minutes. The chain's index takes about 5 MB at peak, and 100 MB if every row is an enrollment.
-- The effect on waits was not measured.
+- The effect on waits was not measured then. Later, purges were the likely cause of [stalls of 45 boxes on one machine](figures-of-0.4.0.md#half-of-peak-for-45-s).
 
 ## What is left
 
