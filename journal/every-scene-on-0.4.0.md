@@ -89,6 +89,8 @@ Four failures against eight could be chance. But this release's p90 for those tw
 ### Three probes, on crowded cores
 
 The probe `hedge` allows a wrong guess 1.05 charges to the fleet's allowance, before refunds. On *final* its first three phases had 1.305, 1.335 and 1.085. For lack of time we had put it on the six cores of run 23, which were then full. Its generator was 4.8, 4.7 and 1.1 s late in those phases, so they measure nothing. The other three, which came after run 23's load, had a lag of 31 ms at most, and 1.009 or less.
+
+It was then run twice more on *final*. On four cores beside the simulator its generator was up to 294 ms late, and we failed to keep its verdicts. On eight cores of its own all six phases held, with 1.000 to 1.012 and a lag of 45 ms at most.
 **We did not repeat it,** so those three phases have passed only on *before*, with 1.016 at most. We take the extra charges for retries that a second lane judged. The check of that run's history found no violation.
 
 ### What stalls excused
